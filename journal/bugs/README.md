@@ -138,6 +138,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [export-merges-sendings](export-merges-sendings.md): Export merged two sendings that a receiver with no counter heard at different levels
 - [export-waits-for-added-machine](export-waits-for-added-machine.md): With one of three disks full, `export` failed between `machines add` and the new machine's start
 - [failed-add-half-done](failed-add-half-done.md): A `machines add` that could not write its folder still added the machine
+- [failed-backup-hides-damage](failed-backup-hides-damage.md): A failed `backup` made a damaged folder look whole
 - [failed-disk-never-healed](failed-disk-never-healed.md): A machine with a failed disk was never healed
 - [far-bad-fix-convicts](far-bad-fix-convicts.md): One bad fix, far out, opened an incident if it waited in a backlog
 - [far-offset-not-surveyed](far-offset-not-surveyed.md): An offset that throws every claim far from the receivers went unalerted
@@ -179,6 +180,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [hub-starved-by-strangers](hub-starved-by-strangers.md): Receivers that a hub does not list used up its allowance
 - [hub-window-never-grows](hub-window-never-grows.md): A hub's socket could stay at 128 KiB
 - [idle-log-hides-verdicts](idle-log-hides-verdicts.md): An idle ingest node made `replay --sample` ignore the archive
+- [idle-machine-stays-slow](idle-machine-stays-slow.md): On a busy host, an idle machine that had been called slow stayed so
 - [idle-node-ends-order](idle-node-ends-order.md): An ingest node with no feeders ended the others' order after an outage
 - [import-from-pipe-drops-frames](import-from-pipe-drops-frames.md): `import beast` drops the start of a capture that comes through a pipe
 - [import-restart-opens-incidents](import-restart-opens-incidents.md): A restart in the first capture warped all the others
@@ -230,10 +232,12 @@ One file for each: how it showed, its cause, and what was tried.
 - [mark-hides-new-spoof](mark-hides-new-spoof.md): A mark hid a new, far larger spoof of the same aircraft
 - [mark-hides-regrown-spoof](mark-hides-regrown-spoof.md): A mark hid a far larger spoof, if the incident had once been that large
 - [marks-vanish](marks-vanish.md): Marks vanished when an incident closed
+- [mended-backup-two-keys](mended-backup-two-keys.md): A mended backup was sealed to two keys, and neither opened it
 - [merged-events-miscount](merged-events-miscount.md): After two area events merged, the counts of both were wrong
 - [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
 - [milliseconds-read-as-seconds](milliseconds-read-as-seconds.md): A time in milliseconds gave an empty answer
 - [misdated-backlog-convicts](misdated-backlog-convicts.md): An honest aircraft got an incident if every counter misdated its backlog alike
+- [missing-spool-files-stall-feeder](missing-spool-files-stall-feeder.md): Each deleted spool file held up live frames for 30 s
 - [mlat-results-convict-jammed](mlat-results-convict-jammed.md): Looped-back MLAT results got honest jammed aircraft incidents
 - [model-folder-copied-whole](model-folder-copied-whole.md): `--model` copied every file in the model's folder to every machine
 - [moved-receiver](moved-receiver.md): Correcting a receiver's site recorded some receptions twice
@@ -295,6 +299,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [region-change-misroutes](region-change-misroutes.md): After a region changed, revisions and `lost` went to the wrong operator
 - [relay-waits-for-others-backlog](relay-waits-for-others-backlog.md): A live `skywatch feed` waited for other feeders' backlogs
 - [relearned-clocks-convict](relearned-clocks-convict.md): Clocks learned afresh amid spoofing gave 15 false incidents
+- [relisted-hub-member-unjudged](relisted-hub-member-unjudged.md): A hub's receiver that was listed again during a pause went unjudged
 - [reload-loses-receiver](reload-loses-receiver.md): A reload while joining lost the invitation and the receiver's secrets
 - [reload-moves-jammed-aircraft](reload-moves-jammed-aircraft.md): A reload moved jammed aircraft, and lost their trails
 - [removal-restarts-gateways](removal-restarts-gateways.md): A removal can take both of a client's gateways away for 3 s
@@ -335,6 +340,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [search-says-none](search-says-none.md): Search said "none" when it could not know
 - [second-finish-empties-segment](second-finish-empties-segment.md): A second attempt to finish a segment replaced it with an empty one
 - [second-lap-unjudged](second-lap-unjudged.md): Bytes that came round again got no verdict, though a counter showed both sendings
+- [second-passing-error-drops-spool](second-passing-error-drops-spool.md): A second passing error still cost `skywatch feed` a file of its spool
 - [second-rejoin-leaves-replica-deaf](second-rejoin-leaves-replica-deaf.md): A server that joined its lanes in two steps heard no leader in some
 - [second-remove-hangs](second-remove-hangs.md): A second `machines remove` hung for good
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft

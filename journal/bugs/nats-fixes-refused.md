@@ -13,6 +13,8 @@ Fixed where it was real. nats-server 2.15.4 mends three ways to lose data in a c
 POSIX lets a synced file's name be lost. We made three folders and up to ten files, synced only the files, and shut the file system down unflushed. Of ten tries each, none lost the newest file on ext4, on ext4 with `fast_commit` or with no
 journal, or on XFS. Without the sync all forty did. Skywatch cannot sync a folder between the server's write and its answer, so there is no guard for other file systems, and the manual names these two.
 
+We later cut the power by copying a mounted image, on Linux 7.3. Btrfs, ext3 and ext2 each lost the newest file in none of ten tries, and in three of three without the sync. So no file system that we can mount shows the loss. That kernel has no ZFS or F2FS.
+
 ## A description without its checksum
 
 All three replicas write them at the same moment, when a lane is created or first moved. We made that state on all three, in lanes and in Raft groups, and restarted twice under writes. No record was lost, and we nearly stopped there.

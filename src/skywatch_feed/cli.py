@@ -67,7 +67,8 @@ def command(
             known = _read(uuid_file, ca, plain=plain)
         return known
 
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    line = "%(asctime)s %(levelname)s %(message)s"
+    logging.basicConfig(level=logging.INFO, format=line, force=True)  # over that of `skywatch`
     try:
         # The spool is saved first, since closing the runner waits for any lookup that hangs.
         with asyncio.Runner() as runner, contextlib.closing(Spool(spool, spool_mb * 10**6)) as held:

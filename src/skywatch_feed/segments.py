@@ -9,6 +9,7 @@ import errno
 import functools
 import itertools
 import logging
+import math
 import os
 import struct
 import time
@@ -22,6 +23,7 @@ from skywatch_feed.moments import Moment
 LASTING_S: Final = 30.0
 """A disk that fails to give a file for this long will never give it."""
 
+_LONGEST_TRY_S: Final = 2.0  # of the time between two failures, since it may have worked meanwhile
 _FILE_FAULTS: Final = (errno.EIO, errno.ENOENT, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
 _START: Final = b"\x1asp2"
 _CHECK: Final = struct.Struct("<4sI")  # the start, and the CRC-32 of the head and data
@@ -43,9 +45,18 @@ class Segment:
         self.path, self.last = path, last  # no piece in it has a higher number
         self.is_unread = False  # some of it, which another program might yet recover
         self.bytes = 0
-        self._failing_since: float | None = None
+        self._failed_at, self._failed_s = -math.inf, 0.0
+        self._device: int | None = None
         with contextlib.suppress(OSError):
+            self._device = path.parent.stat().st_dev
             self.bytes = path.stat().st_size
+
+    @property
+    def is_deleted(self) -> bool:
+        """And not just out of reach, as on a disk that has been unplugged."""
+        with contextlib.suppress(OSError):
+            return self.path.parent.stat().st_dev == self._device and not self.path.exists()
+        return False
 
     @property
     def counted_bytes(self) -> int:
@@ -112,9 +123,9 @@ class Segment:
         """Raises it again, unless it is the file's own fault and has lasted."""
         if error.errno not in _FILE_FAULTS:
             raise error
-        if self._failing_since is None:
-            self._failing_since = time.monotonic()
-        if time.monotonic() - self._failing_since < LASTING_S:
+        before, self._failed_at = self._failed_at, time.monotonic()
+        self._failed_s += min(self._failed_at - before, _LONGEST_TRY_S)
+        if self._failed_s < LASTING_S + _LONGEST_TRY_S:  # the first failure took no time
             raise error
         self.is_unread = True
 
@@ -130,7 +141,7 @@ class Segment:
                 self._take_for_damage(error)
             return b""
         if not self.is_unread:
-            self._failing_since = None
+            self._failed_at, self._failed_s = -math.inf, 0.0
         return data
 
     def _block(self, file: int, start: int) -> bytes:

@@ -26,6 +26,7 @@ MOST_UNSAVED_BYTES: Final = 16_000_000
 """Kept in memory while the disk refuses them."""
 
 _UNREAD_NUMBERS = 1 << 40  # left for the pieces of a file that could not be read at the start
+_LEAP = ".from-"  # and a number names an empty file: pieces have been numbered from there on
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 _DISK_FAULTS = (*_NO_ROOM, errno.EIO, errno.EROFS)
 _log = logging.getLogger(__name__)
@@ -44,12 +45,14 @@ class Spool:
         self._is_waiting = False  # for a file that cannot be read just now
         self._unlisted: OSError | None = None  # why it does not know which files there are
         self._recorded = self._noted = 0  # the second as the open file says
+        self._leap = first_spool.LAST_NUMBER  # the furthest that a file's name records
         self._closing = contextlib.ExitStack()
         try:
             self._take_over()
         except OSError as error:
             self._go_on_despite(error)
         try:
+            self._leap = max([self._leap, *_leaps_beside(path)])
             self._sealed += _sealed_beside(path)
         except OSError as error:
             self._go_on_despite(error)
@@ -121,6 +124,9 @@ class Spool:
                 if pieces:
                     return pieces
                 segment.last = number  # the rest of it is damaged
+                if segment.is_deleted:  # so that one wait serves for all that went with it
+                    for gone in (each for each in self._sealed if each.is_deleted):
+                        gone.last = min(gone.last, number)
             segment.close()
         self.recorded(0)
         return list(islice((piece for piece in self._recent if piece.number > number), count))
@@ -153,7 +159,7 @@ class Spool:
         try:
             left = self._open.pieces
         except OSError:
-            self._open.last = self._highest() + _UNREAD_NUMBERS
+            self._open.last = max(self._highest(), self._leap) + _UNREAD_NUMBERS
             with contextlib.suppress(OSError):
                 self._seal()
             return
@@ -199,6 +205,8 @@ class Spool:
     def _write(self, count: int) -> None:
         if self._unlisted:  # its numbers may be those of files that it has not seen
             raise self._unlisted.with_traceback(None)
+        if self._last >= self._leap + _UNREAD_NUMBERS:
+            self._note_leap()
         pieces = list(islice(self._recent, count))
         if pieces and self._open.last and self._open.bytes >= self._segment_bytes:
             self._seal()
@@ -210,6 +218,13 @@ class Spool:
         if is_new:
             _sync(self._path.parent)
         self._is_refused = False
+
+    def _note_leap(self) -> None:
+        """In a name, so that a start which can read no file still knows a bound on the numbers."""
+        Path(f"{self._path}{_LEAP}{self._last}").touch()
+        _sync(self._path.parent)
+        Path(f"{self._path}{_LEAP}{self._leap}").unlink(missing_ok=True)
+        self._leap = self._last
 
     def _seal(self) -> None:
         if self._unlisted:
@@ -247,6 +262,11 @@ def _sealed_beside(path: Path) -> list[Segment]:
     numbers = sorted(int(end) for end in ends if end.isdecimal())
     first = [first_spool.FirstSpool(ends["sqlite"])] if "sqlite" in ends else []
     return [*first, *(Segment(ends[str(n)], n) for n in numbers if n > first_spool.LAST_NUMBER)]
+
+
+def _leaps_beside(path: Path) -> list[int]:
+    names = (each.name.rpartition(_LEAP) for each in path.parent.iterdir())
+    return [int(end) for start, _, end in names if start == path.name and end.isdecimal()]
 
 
 def _sync(folder: Path) -> None:

@@ -1,5 +1,6 @@
 import contextlib
 import errno
+import itertools
 import os
 import resource
 import shutil
@@ -168,6 +169,40 @@ def test_reads_that_fail_for_a_while_from_the_start_lose_nothing(
         spool = Spool(tmp_path / "spool", 10**6)
     with contextlib.closing(spool):
         assert drain(spool) == [*PIECES, b"new"] and not spool.bytes
+
+
+def test_reads_that_fail_at_every_start_lose_nothing(tmp_path):
+    fill(tmp_path)
+    for _ in range(3):
+        with failing("pread", errno.EIO):
+            spool = Spool(tmp_path / "spool", 10**6)
+        with contextlib.closing(spool):
+            assert drain(spool) == PIECES
+            assert all(map(spool.add, PIECES))
+
+
+def test_two_errors_far_apart_are_not_one_that_lasted(tmp_path):
+    fill(tmp_path)
+    with failing("pread", errno.EIO):
+        spool = Spool(tmp_path / "spool", 10**6)
+        with mock.patch.object(time, "monotonic", return_value=time.monotonic() + 3600):
+            assert not drain(spool)
+    with contextlib.closing(spool):
+        assert drain(spool) == PIECES
+
+
+def test_files_that_were_deleted_together_are_waited_for_once(tmp_path):
+    fill(tmp_path, 80_000)
+    with opened(tmp_path) as spool:
+        for path in sorted(tmp_path.glob("spool.*"))[:4]:
+            path.unlink()
+        seconds = itertools.count()
+        with mock.patch.object(segments, "time", mock.Mock(time, monotonic=seconds.__next__)) as at:
+            at.time = time.time
+            while not (sent := drain(spool)):
+                pass
+    assert sent == PIECES[-len(sent) :]
+    assert segments.LASTING_S <= next(seconds) < 2 * segments.LASTING_S
 
 
 def test_files_that_a_start_could_not_list_are_sent_after_the_next(tmp_path):

@@ -170,3 +170,17 @@ async def test_a_node_is_full_only_when_it_holds_more_than_its_disk_has_left(tmp
         free = 10 * recording.HELD_BYTES
         recorder.add(batch_of([5]), 3.0, False)
         await until(lambda: recorder.is_full, timeout_s=20)
+
+
+def test_a_held_file_is_given_up_only_after_many_tries_however_far_apart(tmp_path, monkeypatch):
+    holding, tries = Holding(tmp_path), 0
+    holding.hold(0, batch_of([0]))
+    monkeypatch.setattr(Path, "read_bytes", mock.Mock(side_effect=OSError(errno.EIO, "failed")))
+    monkeypatch.setattr(
+        "skywatch.live.ingest.holding.time", mock.Mock(monotonic=lambda: 3600.0 * tries)
+    )
+    while (tries := tries + 1) < 100:
+        with contextlib.suppress(OSError):
+            assert holding.read(0) is None
+            break
+    assert 10 < tries < 100

@@ -949,6 +949,27 @@ async def test_a_receiver_that_joins_a_hub_during_a_cut_loses_nothing():
     assert all(rig.receptions()["flags"][rig.receptions()["receiver"] == 2][:2] & BACKLOG)
 
 
+@pytest.mark.parametrize("name", ["r1", "renewed"])
+async def test_a_hubs_receiver_that_is_dropped_and_listed_again_between_two_reads_is_judged(name):
+    def list_only(*names):
+        uuids = [*map(uuid_of, names)]
+        rig.registry.apply(edits.put_hub(rig.registry, "north", uuid_of("hub"), uuids))
+
+    async with Rig() as rig:
+        list_only("r1", "r2")
+        _, writer = await rig.connect("hub")
+        writer.write(behind("r1", [1]))
+        await until(lambda: rig.serials(1))
+        writer.write(behind(name, [2]))
+        list_only("r2")
+        renewed = Receiver("r1", 60, 25, 0, uuid_digest(uuid_of(name)))
+        rig.registry.apply(Change(receivers={1: renewed}))
+        list_only(name, "r2")
+        await until(lambda: rig.serials(1) == [1, 2])
+        writer.close()
+    assert not any(rig.receptions()["flags"] & EXCESS)
+
+
 async def test_a_quarantine_follows_its_receiver_to_another_node():
     async with Rig(nodes=2) as rig, asyncio.timeout(25):
         reader, writer = await rig.connect("r0")

@@ -56,7 +56,8 @@ class Cutter:
         self._unsure: list[int] = []  # the last cut's feeds whose frames' ages are in doubt
         self.on_probation: Array = np.zeros(0, np.int64)  # receivers
         self._parting: dict[tuple[Connection, int], int] = {}  # see `delist`; by hub and its id
-        self.delisted: dict[tuple[str, bytes], int] = {}  # the same, by name and `source_digest`
+        self._parted: list[Connection] = []  # the last cut's stand-ins for their hubs
+        self.delisted: dict[tuple[str, bytes], int] = {}  # by hub and `source_digest`
         self._row_behind, self._spool_limits = row_behind, SpoolLimits()
         self._time = self._frozen = self._thawed = -math.inf
         self._calm_sweeps = _CALM_SWEEPS
@@ -72,11 +73,12 @@ class Cutter:
         if now - self._time > LIVE_S and self._time > 0.0:
             self._frozen, self._thawed, self._calm_sweeps = self._time, now, 0
         self._time = max(math.ceil(now * _STAMPS_PER_S) / _STAMPS_PER_S, self._time)
-        self.dropped, self._unsure = [], []
+        self.dropped, self._unsure, self._parted = [], [], []
         # Those that have closed go first, so that the feeds which they leave go to open ones.
         changed = sorted(sweep.changed, key=_IS_CLOSED, reverse=True)
         pieces = [piece for each in changed for piece in self._pieces_of(each)]
         frames = self._parse_pieces(pieces)
+        changed += self._parted
         if released := self.doubted.release():
             frames = join([*(self._listed(*each) for each in released.items()), frames])
             changed += released
@@ -92,7 +94,7 @@ class Cutter:
             self.intake.interrupted()
             batch = batch._replace(uptimes=batch.uptimes[:0])
             self._calm_sweeps = 0 if sweep.behind else self._calm_sweeps + 1
-        batch = self._without_judging_revoked(batch, sweep.changed)
+        batch = self._without_judging_revoked(batch, changed)
         batch.squitters["server_time"] = self._time
         for records in batch:
             records["receiver"] = self.feeds.table["receiver"][records["receiver"]]
@@ -111,10 +113,6 @@ class Cutter:
     def _without_judging_revoked(self, batch: Batch, changed: list[Connection]) -> Batch:
         """Nothing shows which of their last bytes came before the revocation."""
         feeds = [feed for each in changed if each.revoked for feed in each.feeds.values()]
-        for (hub, _), receiver in self._parting.items():
-            if receiver in hub.feeds:
-                feeds.append(hub.feeds[receiver])
-                self.feeds.close(hub, [receiver])
         if not self.is_thawing:  # so the sockets hold nothing more from before
             self._parting.clear()
             self.delisted.clear()
@@ -199,7 +197,9 @@ class Cutter:
                 hub.behind[source] = receiver
                 strangers.pop(source, None)
             elif (receiver := self._delisted_behind(hub, source)) is not None:
-                feeds[index] = self._feed(hub, receiver, self._time)
+                # A feed of its own, since the same receiver may be listed under another id.
+                self._parted.append(Connection(hub.socket, name, closed=True, revoked=True))
+                feeds[index] = self._feed(self._parted[-1], receiver, self._time)
             elif source and (source in strangers or len(strangers) < MOST_STRANGERS):
                 strangers[source] += int(counts[index])
         UNKNOWN.labels(name).inc(int(counts[(feeds < 0) & (sources != 0)].sum()))

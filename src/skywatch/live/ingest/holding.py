@@ -31,6 +31,7 @@ RESERVE_BYTES: Final = 32 << 20
 LASTING_S: Final = 30.0
 """A disk that fails to give a file for this long will never give it."""
 
+_LONGEST_TRY_S = 2.0  # of the time between two failures, since it may have worked meanwhile
 _SUFFIXES = (".parcel", ".spare")
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 _SLACK_BYTES = 64 << 10  # for the file system's own records
@@ -53,7 +54,7 @@ class Holding:
 
     def __init__(self, folder: Path) -> None:
         self._folder, self._reserve = folder, folder / "reserve"
-        self._failing_since: dict[Path, float] = {}
+        self._failing: dict[Path, tuple[float, float]] = {}  # when last, and for how long
 
     def reserve(self) -> bool:
         """Set room aside. False if the disk has too little to spare."""
@@ -150,7 +151,7 @@ class Holding:
         try:
             stream = zstandard.ZstdDecompressor().decompressobj()  # it believes no stated length
             data = stream.decompress(path.read_bytes())
-            self._failing_since.pop(path, None)
+            self._failing.pop(path, None)
             if not stream.eof:
                 raise FormatError("it ends before its checksum")
             return unpack(form, data, kind)
@@ -171,8 +172,10 @@ class Holding:
             time.sleep(0.2)
 
     def _may_pass(self, path: Path, error: OSError) -> bool:
+        if error.errno in _PASSING_ERRORS:
+            return True
         now = time.monotonic()
-        return (
-            error.errno in _PASSING_ERRORS
-            or now - self._failing_since.setdefault(path, now) < LASTING_S
-        )
+        before, failed_s = self._failing.get(path, (now, 0.0))
+        failed_s += min(now - before, _LONGEST_TRY_S)
+        self._failing[path] = now, failed_s
+        return failed_s < LASTING_S
