@@ -8,11 +8,13 @@ from prometheus_client import Counter
 
 from skywatch.base.jit import Array
 from skywatch.core.intake.lag import LIVE_S
+from skywatch.core.intake.records import BACKLOG, Batch
 from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.peers import Peers, Report, as_bits
 from skywatch.live.ingest.sweep import Feeders
 
+_ALL_CALL = 11  # its downlink format
 _MOST_DESCRIBED = 500  # in one report. More take turns.
 _DEAF_REPORTS = 4  # longer than a live frame can be on its way
 
@@ -34,6 +36,14 @@ class Gossip:
         self._feeders, self._cutter = feeders, cutter
         self._count = 0
         self._ignoring: dict[Connection, int] = {}  # for how many reports
+        self._hearing: Array = np.zeros(0, np.int64)
+
+    def note(self, batch: Batch) -> None:
+        """Only a long frame with a sound checksum shows an antenna. Noise passes for short ones."""
+        for copies in (batch.receptions, batch.unplaced):
+            is_proof = (copies["flags"] & BACKLOG == 0) & (copies["head"] >> 27 != _ALL_CALL)
+            heard = np.flatnonzero(np.bincount(copies["receiver"][is_proof]))
+            self._hearing = np.union1d(self._hearing, heard)
 
     def exchange(self, heard: list[Report], now: float, health: Health) -> Report:
         """Act on the reports since the last call, this node's own among them, and make the next."""
@@ -53,6 +63,7 @@ class Gossip:
         chosen = self._to_describe(receivers)
         stations = self._cutter.intake.describe(feeds[chosen], now)
         feeders = len(roll.staying) if health.has_room else None
+        hearing, self._hearing = as_bits(self._hearing), self._hearing[:0]
         return Report(
             self._ingest,
             health.prompt,
@@ -65,6 +76,7 @@ class Gossip:
             self.peers.domain,
             health.is_well,
             health.steady_ticks,
+            hearing,
         )
 
     def sending_at(self, time: float) -> dict[Connection, bool]:

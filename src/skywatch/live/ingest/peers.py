@@ -45,6 +45,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     domain: str = ""
     is_well: bool = False  # it takes feeders and keeps up, though it may not want a share yet
     steady_ticks: int = 2**31  # it has run and kept up for this long; an older node does not say
+    hearing: Array | None = None  # a bit for each that sent live ADS-B since the last report
 
 
 def encode_report(report: Report) -> bytes:

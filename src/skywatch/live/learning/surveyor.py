@@ -28,7 +28,7 @@ def warm() -> None:
 async def map_coverage(node: Node, listeners: roll.Roll, newest: Callable[[], Model]) -> None:
     def take_round(model: Model, reports: list[peers.Report]) -> bytes:
         count = len(model.sites.ids)
-        sending = _any((each.connected for each in reports), count)
+        sending = _any((r.connected if r.hearing is None else r.hearing for r in reports), count)
         listeners.call(model, sending, _any((each.attached for each in reports), count))
         is_active = node.facts.get("duty") == "active"
         return encode_coverage(listeners.coverage(model, node.now())) if is_active else b""
