@@ -192,6 +192,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [jammed-aircraft-vanish](jammed-aircraft-vanish.md): Jammed aircraft vanished
 - [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius
 - [joining-gives-dead-answers](joining-gives-dead-answers.md): Joining could give a dead UUID, or a link that browsers refuse
+- [jamming-outlasts-jammer](jamming-outlasts-jammer.md): Aircraft that never regained their fix kept an event open after the jammer stopped
 - [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 - [jump-with-altitude-missed](jump-with-altitude-missed.md): Without clocks, a jump that also dropped its altitude was missed or misplaced
 - [lagging-shards-false-alerts](lagging-shards-false-alerts.md): Shards that fell behind starved the calibrator, and honest aircraft were alerted
@@ -233,6 +234,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [mark-hides-regrown-spoof](mark-hides-regrown-spoof.md): A mark hid a far larger spoof, if the incident had once been that large
 - [marks-vanish](marks-vanish.md): Marks vanished when an incident closed
 - [mended-backup-two-keys](mended-backup-two-keys.md): A mended backup was sealed to two keys, and neither opened it
+- [merged-event-starts-late](merged-event-starts-late.md): Jamming that took in an event of spoofing lost its start
 - [merged-events-miscount](merged-events-miscount.md): After two area events merged, the counts of both were wrong
 - [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
 - [milliseconds-read-as-seconds](milliseconds-read-as-seconds.md): A time in milliseconds gave an empty answer
@@ -255,6 +257,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [no-altitude-false-incident](no-altitude-false-incident.md): An honest aircraft that reported no altitude got an incident
 - [no-fix-keeps-old-callsign](no-fix-keeps-old-callsign.md): An aircraft with no fix kept its old callsign
 - [node-stays-out](node-stays-out.md): `partial` outlasted a removed machine, and a cut-off node stayed without feeders
+- [noise-restores-coverage](noise-restores-coverage.md): Noise from receivers with no antenna ended a gap as `restored`
 - [old-backlog-second-seq](old-backlog-second-seq.md): A copy over ten minutes late took a second seq
 - [old-event-mark-vanishes](old-event-mark-vanishes.md): A mark on a past area event was answered 200, and never showed
 - [old-positions-false-incidents](old-positions-false-incidents.md): Honest positions 1.2 to 1.75 s old, on an airway off a coast, opened incidents
@@ -419,6 +422,8 @@ One file for each: how it showed, its cause, and what was tried.
 - [type-code-clears-incident](type-code-clears-incident.md): A few frames of type code 18 cleared a 5 km incident
 - [undated-backlog-takes-seq](undated-backlog-takes-seq.md): An undated backlog's old message took the next seq
 - [uneven-connections-double](uneven-connections-double.md): With no counter, a slower second connection doubled the receptions of repeated bytes
+- [unheard-jam-is-ended](unheard-jam-is-ended.md): A jam whose receivers dropped out was declared ended
+- [unknown-uuid-refused-unproved](unknown-uuid-refused-unproved.md): A node with no majority refused a newly enrolled feeder unread
 - [unreached-id-blocks-others](unreached-id-blocks-others.md): One operator's unreached id stopped others from resuming
 - [unreached-id-gives-silence](unreached-id-gives-silence.md): An unreached event id gave no verdicts, and said that all was on time
 - [unreached-seq-skips-alerts](unreached-seq-skips-alerts.md): An unreached `seq` was accepted during a storage fault

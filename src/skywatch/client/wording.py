@@ -12,6 +12,7 @@ def area_event_in_words(event: dict[str, Any]) -> str:
         f"{event['aircraft_count'] or event['incident_count']} aircraft "
         f"within {event['struck_radius_km']:.0f} km "
         f"of {event['struck_lat']:.2f},{event['struck_lon']:.2f}{kinds and ': '}{kinds}."
+        f"{' It is no longer heard, and may be going on.' if event.get('unheard') else ''}"
     )
 
 

@@ -65,7 +65,9 @@ class AreaEvent(msgspec.Struct, frozen=True, kw_only=True):
     kind: Literal["spoofing", "jamming"] = "spoofing"  # jamming may hold spoofed aircraft too
     no_fix_count: int = 0  # of its aircraft; one that lost its fix and was spoofed counts in both
     spoofed_count: int | None = None
-    renewed: float | None = None  # when its spoofing first grew, or its jamming first spoofed
+    renewed: float | None = None  # when its jamming first spoofed
+    unheard: bool = False  # neither the attack nor its end has been heard since `spoofed_until`
+    ending: Literal["recovered", "unheard"] | None = None  # None too if it merged
 
 
 class Jam(msgspec.Struct, frozen=True, kw_only=True):
@@ -81,6 +83,8 @@ class Jam(msgspec.Struct, frozen=True, kw_only=True):
     aircraft: list[str]  # that it has gained
     operators: list[str]  # that it has reached
     merged_into: str | None = None
+    quorum: float = 0.0  # more aircraft than this must be heard there to show that it has stopped
+    calm: float | None = None  # when they were
 
 
 class Notice(msgspec.Struct, frozen=True):
@@ -117,7 +121,7 @@ def event_table(notices: Iterable[Notice]) -> pa.Table:
 
 
 def _table(kind: type[msgspec.Struct], rows: Iterable[msgspec.Struct]) -> pa.Table:
-    numbers = {float: pa.float64(), int: pa.int64()}
+    numbers = {float: pa.float64(), int: pa.int64(), bool: pa.bool_()}
     columns = numbers | {number | None: column for number, column in numbers.items()}
     fields = msgspec.structs.fields(kind)
     schema = pa.schema((field.name, columns.get(field.type, pa.string())) for field in fields)

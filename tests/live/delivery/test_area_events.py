@@ -56,13 +56,26 @@ def test_an_event_is_announced_once_and_says_where_it_strikes_and_sends():
     assert event_table(run.notices)["state"].to_pylist() == ["opened", "ended"]
 
 
-def test_an_event_ends_though_its_incidents_stay_open_unheard():
+def test_an_event_that_goes_unheard_carries_on_as_the_same_and_is_given_up_at_last():
     run = Run()
     run.at(0, *ring(3, "opened"))
     run.at(5)
-    assert run.at(91) == [("ended", {"west": 2})]
-    run.at(600, *ring(2, "opened", first=10))
+    (event,) = run.state.areas.events.values()
+    assert run.at(91) == [] and event.is_unheard(BEGAN + 91)
+    assert run.at(600, *ring(3, "updated"), *ring(2, "opened", first=10)) == []
+    assert len(set(run.events())) == 1 and not event.is_unheard(BEGAN + 600)
+    assert run.at(2399) == [] and run.at(2400) == [("ended", {"west": 2})]
+    assert run.notices[-1].event.ending == "unheard"
+    run.at(2500, *ring(2, "opened", first=20))
     assert len(set(run.events())) == 2
+
+
+def test_an_event_has_recovered_once_most_of_its_aircraft_are_cleared():
+    run = Run()
+    run.at(0, *ring(5, "opened"))
+    run.at(40, *ring(5, "closed")[2:])
+    assert run.at(91) == [("ended", {"west": 2})]
+    assert run.notices[-1].event.ending == "recovered"
 
 
 def test_an_operator_whom_an_event_reaches_later_is_told_then():
@@ -147,7 +160,7 @@ def test_any_history_gives_each_operator_one_opening_and_one_ending(seed):
     rng, state, rebuilt = np.random.default_rng(seed), Dispatcher(), Dispatcher()
     now, flying, step, told = BEGAN, {}, Step(0, Position(0, []), [], {}, None), {}
     for last in [False] * 300 + [True]:
-        now += 100 if last else int(rng.choice([1, 1, 1, 10, 60, 700]))
+        now += 1900 if last else int(rng.choice([1, 1, 1, 10, 60, 700]))
         changes = []
         for address in [] if last else rng.choice(25, rng.integers(6), replace=False).tolist():
             word = rng.choice(["updated", "closed"]).item() if address in flying else "opened"
@@ -178,6 +191,8 @@ def test_a_stall_does_not_end_an_event_whose_attack_goes_on():
     run.at(0, *ring(3, "opened"))
     run.at(5)
     assert run.at(100, behind_s=45) == run.at(102, *ring(3, "updated")) == []
+    run.at(140, *ring(3, "closed")[1:])
+    assert run.at(193, behind_s=45) == []
     assert run.at(193) == [("ended", {"west": 2})]
 
 

@@ -30,6 +30,7 @@ class Sky:
             self.now = now = self.now + 1
             rows = join(self.listed, NO_FIX)
             rows["time"] = now
+            self.listed = [each[~each["regained"]] for each in self.listed]
             told, changes = [replace(each, issued=now, time=now) for each in changes], ()
             decided = replace(outcome(changes=told, issued=now), no_fix=rows)
             decided = decided if now % 5 else replace(decided, fixed=self.fixed)
@@ -125,7 +126,7 @@ def test_a_mixed_event_is_told_once_counts_both_kinds_and_leaves_a_lone_spoof_ou
     sky.lose(20)
     sky.run(20)
     sky.run(20, ring(10, "opened") * (not spoofed_first))
-    sky.listed.clear()
+    sky.listed[0]["regained"] = True
     sky.run(100)
     assert sky.told() == [OPENED, ENDED]
     event = sky.notices[-1].event
@@ -146,3 +147,75 @@ def test_far_jammers_are_two_events_until_the_jamming_between_joins_them():
     sky.run(10)
     ((event, _),) = sky.state.areas.jams()
     assert len(event.no_fix) == 100 and sorted(event.told) == ["east", "west"]
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize(("jammed", "others", "left"), [(20, 0, 0), (40, 20, 2), (30, 200, 2)])
+def test_a_jam_whose_receivers_drop_out_is_unheard_and_not_over(jammed, others, left, fails_over):
+    sky = Sky(fixed := with_fix(others))
+    sky.lose(jammed)
+    sky.run(30)
+    (listed,), ((event, _),) = sky.listed, sky.state.areas.jams()
+    sky.fixed, sky.listed = fixed[: 2 * left], [listed[:left].copy()]
+    sky.run(20)
+    sky.watch = JamWatch() if fails_over else sky.watch
+    sky.listed[0]["regained"] = True  # they have flown out of it
+    sky.run(200)
+    assert sky.told() == [OPENED] and event.is_unheard(sky.now)
+    sky.fixed = fixed
+    sky.run(10)
+    sky.listed = [listed]
+    sky.run(100)
+    assert sky.told() == [OPENED] and not event.is_unheard(sky.now)
+    sky.listed[0]["regained"] = True
+    sky.run(95)
+    assert sky.told() == [OPENED, ENDED] and sky.notices[-1].event.ending == "recovered"
+
+
+@pytest.mark.parametrize(
+    ("heard", "after_s", "ending"), [(20, 70, "recovered"), (0, 1610, "unheard")]
+)
+def test_a_jam_that_stops_unheard_ends_as_what_is_heard_next(heard, after_s, ending):
+    sky = Sky()
+    sky.lose(20)
+    sky.run(30)
+    sky.listed.clear()
+    sky.run(200)
+    sky.fixed = with_fix(heard)
+    sky.run(after_s - 20)
+    assert sky.told() == [OPENED]
+    sky.run(20)
+    event = sky.notices[-1].event
+    assert (event.ending, event.spoofed_until) == (ending, pytest.approx(BEGAN + 40, abs=5))
+
+
+@pytest.mark.parametrize(("recovered", "told"), [(10, [OPENED, ENDED]), (0, [OPENED])])
+def test_aircraft_that_never_get_their_fix_back_do_not_carry_an_event_away(recovered, told):
+    sky = Sky()
+    sky.lose(30, lat_per_s=0.002)
+    sky.run(30)
+    sky.listed[0]["regained"][:recovered] = True
+    sky.fixed = join([with_fix(25), with_fix(recovered, (52, 5), first=0x100)], FIXED)
+    sky.run(1200)
+    assert sky.told() == told
+
+
+def test_an_events_circle_does_not_close_round_the_last_to_recover():
+    sky = Sky()
+    sky.lose(30)
+    sky.run(10)
+    sky.listed[0]["regained"] = sky.listed[0]["route_lat"] < 50.4
+    sky.run(20)
+    ((_, jam),) = sky.state.areas.jams()
+    assert jam.lat == sky.notices[0].event.struck_lat
+
+
+def test_jamming_that_takes_in_older_spoofing_begins_when_that_did():
+    sky = Sky()
+    sky.run(30, ring(5, "opened"))
+    sky.run(10, ring(5, "opened", first=10))
+    sky.run(10, ring(5, "closed"))
+    sky.lose(20)
+    sky.run(10)
+    assert sky.told()[-1] == OPENED
+    assert {notice.event.spoofed_from for notice in sky.notices} == {BEGAN + 11}

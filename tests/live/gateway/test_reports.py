@@ -108,11 +108,19 @@ def test_a_beamed_source_at_the_edge_of_what_it_struck_is_inside_its_region():
     assert 111.2 * np.hypot(lat, lon) < radius_km
 
 
-@pytest.mark.parametrize(("state", "end"), [("opened", "2311150500 EST"), ("ended", "2311150131")])
-def test_a_notam_rounds_outwards_and_a_return_flight_is_another(state, end):
+@pytest.mark.parametrize(
+    ("state", "unheard", "end"),
+    [
+        ("opened", False, "2311150500 EST"),
+        ("ended", True, "2311150500 EST"),
+        ("ended", False, "2311150131"),
+    ],
+)
+def test_a_notam_rounds_outwards_and_a_return_flight_is_another(state, unheard, end):
     event = AreaEvent(
         area_event="area-000001-1",
         state=state,
+        unheard=unheard,
         issued=MIDNIGHT + 7200,
         spoofed_from=MIDNIGHT + 59,
         spoofed_until=MIDNIGHT + 5401,

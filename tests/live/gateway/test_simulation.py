@@ -54,6 +54,7 @@ def short_memories(monkeypatch):
     monkeypatch.setattr(saved, "BATCH_ALERTS", 4)
     monkeypatch.setattr(tenure, "POSITION_STEP_S", 2.0)
     monkeypatch.setattr(area_events, "QUIET_S", 6.0)
+    monkeypatch.setattr(area_events, "UNHEARD_S", 12.0)
     monkeypatch.setattr(area_events, "SETTLE_S", 1.0)
     monkeypatch.setattr(feed, "SEND_S", 1.0)
     monkeypatch.setattr(publisher, "KEEP_TICKS", 8)

@@ -1,8 +1,9 @@
 """Area events, from their forming to their end. They are part of the dispatcher's state.
 
-An event goes on while one of its aircraft is suspect, however long its incidents stay open, or
-while it jams. An operator who is sent its aircraft gets one notice that it opened and one that it
-ended, unless it merges into another first.
+An event goes on while one of its aircraft is suspect, or while it jams. Silence does not end it:
+it waits until its end has been heard, and is given up only when an unheard incident would be.
+An operator who is sent its aircraft gets one notice that it opened and one that it ended, unless it
+merges into another first.
 """
 
 import math
@@ -12,6 +13,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from skywatch.core.engine.judging.incidents import UNHEARD_S
 from skywatch.formats.alerts import Alert, AreaEvent, Jam, Notice, next_seqs
 from skywatch.live.delivery.areas import QUIET_S, linked
 from skywatch.live.delivery.stories import Story, summarise
@@ -22,6 +24,10 @@ SETTLE_S = 5.0
 """A wide attack begins as several events that soon merge, so its first notice waits this long."""
 JAM_SETTLE_S = 1.0
 """Jamming waits less, since no alert has gone before its notice."""
+JAM_UNHEARD_S = 35.0
+"""After its last sign. By then jamming that has stopped in earshot is known to be `calm`."""
+_CALM_S = 60.0  # as receivers return, aircraft with a fix are counted before the rest are listed
+_CROSSING_S = 600.0  # an aircraft that fell silent earlier would have left the area anyway
 
 
 class Event(msgspec.Struct):
@@ -40,10 +46,37 @@ class Event(msgspec.Struct):
     jam: Jam | None = None  # the latest, without its lists; None in an event of spoofing
     jammed_at: float = 0.0  # when the first was issued
     no_fix: set[str] = set()
+    widest_km: float = 0.0  # the largest radius of its jamming
+    spoofed_until: float = 0.0
+    closings: list[tuple[float, bool]] = []  # the last few: when each was suspect, and if cleared
 
     @property
     def last_seen(self) -> float:
+        """Leaving out the incidents that have closed."""
         return max([self.jam.until if self.jam else -math.inf, *self.open.values()])
+
+    @property
+    def has_recovered(self) -> bool:
+        """Whether its area has been heard with no jamming, and its last victims with no spoof."""
+        if self.jam and not self.jam.calm:
+            return False
+        if self.jam and self.jam.calm and self.jam.calm > self.spoofed_until:
+            return True
+        fates = [*self.closings, *((time, False) for time in self.open.values())]
+        cleared = sum(ok and time > self.spoofed_until - QUIET_S for time, ok in fates)
+        silent = sum(not ok and time > self.spoofed_until - _CROSSING_S for time, ok in fates)
+        return cleared > silent or not silent
+
+    def is_over(self, judged: float) -> bool:
+        calm = self.jam and self.jam.calm
+        if self.last_seen >= judged - QUIET_S or (calm and calm >= judged - _CALM_S):
+            return False
+        return self.has_recovered or max(self.last_seen, self.spoofed_until) < judged - UNHEARD_S
+
+    def is_unheard(self, now: float) -> bool:
+        is_jamming = self.jam and self.jam.until > now - JAM_UNHEARD_S
+        is_spoofing = max(self.open.values(), default=-math.inf) > now - QUIET_S
+        return not (is_jamming or is_spoofing or self.merged_into or self.has_recovered)
 
     @property
     def renewed(self) -> float | None:
@@ -88,10 +121,11 @@ class AreaEvents(msgspec.Struct):
         Some shards' are in up to `newest`. Any shard can show jamming, so that waits for no other.
         """
         notices = []
-        for name, event in [*self.events.items()]:
+        # Mergers come first, so that an heir is described with all that it inherits.
+        for name, event in sorted(self.events.items(), key=lambda each: not each[1].merged_into):
             if event.ended:
                 continue
-            over = bool(event.merged_into) or event.last_seen < judged - QUIET_S
+            over = bool(event.merged_into) or event.is_over(judged)
             # A backlog can take an event from its forming to its end in less than the wait.
             now = newest if event.jam else through
             due = not event.merged_into if over else now >= event.settled
@@ -101,6 +135,11 @@ class AreaEvents(msgspec.Struct):
                 notices.append(self._notify(opened, joined, repeat=event.told is not None))
             if over:
                 ended = replace(self.describe(name, stories(), now), state="ended")
+                if not event.merged_into:
+                    heard = event.has_recovered
+                    ended = replace(
+                        ended, unheard=not heard, ending="recovered" if heard else "unheard"
+                    )
                 notices.append(self._notify(ended, event.told or ()))
         return notices
 
@@ -118,6 +157,8 @@ class AreaEvents(msgspec.Struct):
         return replace(
             summary,
             spoofed_from=event.spoofed_from,
+            spoofed_until=max(summary.spoofed_until, event.spoofed_until),
+            unheard=event.is_unheard(now),
             incident_count=event.incident_count,
             aircraft_count=len(spoofed | event.no_fix) or None,
             no_fix_count=len(event.no_fix),
@@ -138,6 +179,7 @@ class AreaEvents(msgspec.Struct):
         """Take in news of jamming that this dispatcher or an earlier one found."""
         event = self.events.setdefault(jam.area_event, Event(None, jam.since, jammed_at=jam.issued))
         event.jam = replace(jam, aircraft=[], operators=[])
+        event.widest_km = max(event.widest_km, jam.radius_km)
         event.no_fix.update(jam.aircraft)
         event.operators.update(jam.operators)
         event.merged_into = jam.merged_into
@@ -156,9 +198,12 @@ class AreaEvents(msgspec.Struct):
                 left.merged_into = name
         if event := self.going_on(name):
             event.open[alert.incident] = alert.last_suspect
+            event.spoofed_until = max(event.spoofed_until, alert.last_suspect)
             if alert.state == "closed":
                 del event.open[alert.incident]
                 event.closed_count += 1
+                closings = [*event.closings, (alert.last_suspect, alert.ending != "unheard")]
+                event.closings = [c for c in closings if c[0] > event.spoofed_until - _CROSSING_S]
 
     def reach(self, name: str | None, operators: Iterable[str]) -> None:
         """These operators have been sent an alert of that event."""
@@ -175,6 +220,7 @@ class AreaEvents(msgspec.Struct):
         if heir := self.going_on(summary.merged_into):  # the open ones have moved by their alerts
             heir.incident_count += event.closed_count
             heir.closed_count += event.closed_count
+            heir.spoofed_from = min(heir.spoofed_from, event.spoofed_from)
             heir.aircraft |= event.aircraft
             heir.no_fix |= event.no_fix
         # An ended event keeps only its summary, so members added since then can be dropped.

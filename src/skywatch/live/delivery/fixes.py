@@ -19,7 +19,7 @@ from skywatch.core.engine.tracking import no_fix
 from skywatch.core.engine.tracking.tracker import CENSUS_S
 from skywatch.core.physics import FASTEST_M_S
 from skywatch.formats.routes import Routes
-from skywatch.live.delivery.areas import REACH_KM
+from skywatch.live.delivery.areas import QUIET_S, REACH_KM
 from skywatch.live.delivery.stories import length, points
 
 FEWEST: Final = 3
@@ -48,8 +48,10 @@ class Scene:
         last = _points(lat, lon)
         self.struck = np.where(rows["lost_there"][:, None], last, self.heard)
         km_s = _points(lat + rows["lat_per_s"], lon + rows["lon_per_s"]) - last
-        flown_s = np.minimum(rows["time"] - rows["fix_time"], _RECKONED_S)
-        self._reckoned = last + km_s * (flown_s * (1000 * length(km_s) < FASTEST_M_S))[:, None]
+        flown_s = (rows["time"] - rows["fix_time"]) * (1000 * length(km_s) < FASTEST_M_S)
+        self._reckoned = last + km_s * np.minimum(flown_s, _RECKONED_S)[:, None]
+        self.flown = np.nan_to_num(km_s * (flown_s * rows["lost_there"])[:, None])
+        """From where each was struck, if it has kept its course; nothing if that is unknown."""
         self.is_witnessed = rows["witnesses"] > 1  # what one feeder alone says is no evidence
 
     def chance(self, row: int) -> tuple[float, Array]:
@@ -98,6 +100,7 @@ class Fixes:
     def __init__(self) -> None:
         self._listed: dict[int, tuple[float, bytes, set[str]]] = {}  # time, NO_FIX and operators
         self._counted: deque[tuple[float, Array]] = deque()  # FIXED rows, and when they were issued
+        self._regained: dict[int, float] = {}  # when each of the last few got its fix back
         self._began = math.inf
 
     def take(self, outcome: Outcome, routes: Routes | None) -> None:
@@ -111,7 +114,9 @@ class Fixes:
         for listing, own in zip(outcome.no_fix, operators, strict=True):
             if listing["regained"]:
                 self._listed.pop(int(listing["aircraft"]), None)
+                self._regained[int(listing["aircraft"])] = float(listing["time"])
             elif listing["corroborated"]:
+                self._regained.pop(int(listing["aircraft"]), None)
                 self._listed[int(listing["aircraft"])] = listing["time"], listing.tobytes(), own
 
     def has_counted_all(self, now: float) -> bool:
@@ -121,6 +126,10 @@ class Fixes:
         """A FIXED row for each aircraft that has one, except these."""
         return _newest([each for _, each in self._counted], [*self._listed, *but])
 
+    def regained(self, aircraft: set[str], since: float) -> dict[int, float]:
+        """When those of these aircraft got their fix back that have, since then."""
+        return {a: t for a, t in self._regained.items() if t >= since and f"{a:06x}" in aircraft}
+
     def scene(self, now: float, judged: float) -> Scene | None:
         """None until all have been counted. The slowest shard has had its input up to `judged`."""
         self._began, judged = min(self._began, now), max(judged, now - _STALLED_S)
@@ -129,11 +138,12 @@ class Fixes:
         while self._counted and self._counted[0][0] < since - _COUNTED_S:
             self._counted.popleft()
         self._listed = {name: each for name, each in self._listed.items() if each[0] >= since}
-        if not self._listed or not self.has_counted_all(now):
+        self._regained = {a: t for a, t in self._regained.items() if t >= judged - QUIET_S}
+        if not self.has_counted_all(now):
             return None
-        _, rows, operators = zip(*self._listed.values(), strict=True)
-        fixed = [each for _, each in self._counted]
-        return Scene(np.frombuffer(b"".join(rows), NO_FIX), [*operators], fixed)
+        listed = self._listed.values()
+        rows = np.frombuffer(b"".join(row for _, row, _ in listed), NO_FIX)
+        return Scene(rows, [own for *_, own in listed], [each for _, each in self._counted])
 
 
 def _newest(counts: list[Array], but: list[int]) -> Array:

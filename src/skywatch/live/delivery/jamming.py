@@ -2,7 +2,7 @@
 
 An event is a circle. It opens around a crowd of aircraft with no fix that cannot be chance, and
 goes on while some of its aircraft are still in such a crowd. So a broken GPS that flies into it is
-counted, but cannot keep it going.
+counted, but cannot keep it going. Nor can aircraft that have left it behind.
 """
 
 import math
@@ -14,10 +14,11 @@ from msgspec.structs import replace
 
 from skywatch.base.jit import Array
 from skywatch.formats.alerts import Delivery, Jam
-from skywatch.live.delivery.area_events import AreaEvents, Event
-from skywatch.live.delivery.areas import BURST_S, NEAR_KM, REACH_KM
+from skywatch.live.delivery.area_events import REMEMBER_ENDED_S, AreaEvents, Event
+from skywatch.live.delivery.areas import BURST_S, NEAR_KM, QUIET_S, REACH_KM
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.fixes import FEWEST, Fixes, Scene
+from skywatch.live.delivery.recovery import RECOUNTED_S, Area
 from skywatch.live.delivery.stories import circle, heard, length, points
 
 OPENING_CHANCE: Final = 1e-5
@@ -43,23 +44,32 @@ class JamWatch(Fixes):
         if now < self._looked + _EVERY_S:
             return [], []
         self._looked, scene, jams = now, self.scene(now, judged), []
-        for jam in self._changes(scene, state.areas, now) if scene else ():
+        for jam in self._changes(scene, state.areas, now, judged) if scene else ():
             state.areas.strike(jam)
             jams.append(jam)
-        return jams, state.move(dict(_spoofing_within(state)), now)
+        return jams, state.move(dict(_spoofing_within(state, judged)), now)
 
-    def _changes(self, scene: Scene, areas: AreaEvents, now: float) -> Iterator[Jam]:
+    def _changes(self, scene: Scene, areas: AreaEvents, now: float, judged: float) -> Iterator[Jam]:
         """Each must be applied before the next is asked for."""
         free = np.ones(len(scene.rows), bool)
         for event, jam in areas.jams():
             members = np.flatnonzero(free & _belong(scene, event, jam))
             free[members] = False
-            if renewed := _renewed(scene, event, jam, members, now):
-                yield renewed
+            area = Area(self, event, jam, scene, members)
+            news = _renewed(scene, event, jam, members, now)
+            if news and (news.aircraft or not area.is_left_behind()):
+                yield replace(news, quorum=area.quorum(now))
+            elif not jam.calm and judged > jam.until + RECOUNTED_S and area.is_heard():
+                ends = (time for time in area.regained.values() if time < jam.until + RECOUNTED_S)
+                yield replace(jam, issued=now, calm=judged, until=round(max([jam.until, *ends]), 3))
+        if free.sum() >= FEWEST:
+            free &= ~_left_over(scene, areas, now)
         if len(founders := self._crowd(scene, free, now)) >= FEWEST:
             name = f"area-{scene.names[founders[0]]}-{int(now)}"
             since = np.quantile(scene.rows["since"][founders], 0.25, method="lower").item()
-            yield _described(scene, founders, name, since, now)
+            jam = _described(scene, founders, name, since, now)
+            area = Area(self, Event(None, since, widest_km=jam.radius_km), jam, scene, founders)
+            yield replace(jam, quorum=area.quorum(now))
         while merged := _next_merger(areas):
             yield merged
 
@@ -79,10 +89,22 @@ class JamWatch(Fixes):
 
 def _belong(scene: Scene, event: Event, jam: Jam) -> Array:
     outside_km = beyond_km(jam, scene.struck)
-    is_known = np.array([name in event.no_fix for name in scene.names])
+    is_known = np.array([name in event.no_fix for name in scene.names], bool)
     is_near = outside_km <= np.where(scene.rows["lost_there"], MARGIN_KM, NEAR_KM)
     is_new = scene.rows["since"] >= jam.since - BURST_S
     return np.asarray(is_known & (outside_km <= REACH_KM) | is_near & is_new)
+
+
+def _left_over(scene: Scene, areas: AreaEvents, now: float) -> Array:
+    """Those that lost their fix to a jammer that has stopped, or too long ago to tell."""
+    since, is_placed = scene.rows["since"], scene.rows["lost_there"]
+    found = is_placed & (since < now - REMEMBER_ENDED_S)
+    for over in (event.ended for event in areas.events.values() if event.ended):
+        if (over.kind, over.ending) == ("jamming", "recovered"):
+            away_km = length(scene.struck - points([(over.struck_lat, over.struck_lon)]))
+            was_there = away_km <= over.struck_radius_km + MARGIN_KM
+            found |= is_placed & was_there & (since <= over.spoofed_until)
+    return np.asarray(found)
 
 
 def _renewed(scene: Scene, event: Event, jam: Jam, members: Array, now: float) -> Jam | None:
@@ -97,6 +119,8 @@ def _renewed(scene: Scene, event: Event, jam: Jam, members: Array, now: float) -
     trials = np.random.default_rng(int(now)).permutation(members)[:_TRIALS].tolist()
     if all(scene.chance(row)[0] > LASTING_CHANCE for row in trials):
         return None
+    if not aircraft:  # or the circle would close round the last few to recover
+        news = replace(news, lat=jam.lat, lon=jam.lon, radius_km=jam.radius_km)
     return replace(news, aircraft=aircraft, operators=operators)
 
 
@@ -127,7 +151,7 @@ def _next_merger(areas: AreaEvents) -> Jam | None:
     return None
 
 
-def _spoofing_within(state: Dispatcher) -> Iterator[tuple[str, str]]:
+def _spoofing_within(state: Dispatcher, judged: float) -> Iterator[tuple[str, str]]:
     """Incidents that are to move to an event of jamming, and that event.
 
     An event of spoofing moves whole, if most of it is heard there. A lone incident moves only if
@@ -139,7 +163,7 @@ def _spoofing_within(state: Dispatcher) -> Iterator[tuple[str, str]]:
             if is_new and latest.area_event is None and latest.aircraft in own.no_fix:
                 yield name, jam.area_event
         for event in state.areas.events.values():
-            if event.open and not event.jam:
+            if event.open and not event.jam and own.last_seen >= judged - QUIET_S:
                 places = points([heard(state.open[name].latest) for name in event.open])
                 moves = bool(np.median(beyond_km(jam, places)) <= MARGIN_KM)
             else:

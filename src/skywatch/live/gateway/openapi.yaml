@@ -685,6 +685,8 @@ components:
         shift_km: { $ref: "#/components/schemas/Maybe" }
         shift_bearing: { $ref: "#/components/schemas/Maybe" }
         merged_into: { type: [string, "null"] }
+        unheard: { type: boolean, description: Neither the attack nor its end is heard. }
+        ending: { enum: [recovered, unheard, null] }
         mark: { $ref: "#/components/schemas/Mark" }
         note: { type: [string, "null"] }
         marked_by: { type: [string, "null"], description: "The token's name, or else its id." }

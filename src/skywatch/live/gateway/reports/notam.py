@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 from typing import Any, Final
 
 ESTIMATED_S: Final = 3 * 3600
-"""For how much longer an event that goes on is said to last."""
+"""For how much longer an event is said to last, if it has not been heard to end."""
 _NM_KM = 1.852
 _LEAST_NM = 5
 
@@ -16,7 +16,8 @@ def draft_notam(report: dict[str, Any]) -> str:
     event, area = report["event"], report["area"]
     centre = _angle(area["lat"], 2, "NS") + _angle(area["lon"], 3, "EW")
     radius_nm = min(max(math.ceil(area["radius_km"] / _NM_KM) + 1, _LEAST_NM), 999)
-    is_over, is_jamming = event["state"] == "ended", event["kind"] == "jamming"
+    is_over = event["state"] == "ended" and not event["unheard"]
+    is_jamming = event["kind"] == "jamming"
     end = _time(report["until"] + 59) if is_over else f"{_time(event['issued'] + ESTIMATED_S)} EST"
     kinds = ["JAMMING"] * is_jamming + ["SPOOFING"] * bool(event["incident_count"])
     effects = ["LOSS OF"] * is_jamming + ["FALSE"] * bool(event["incident_count"])

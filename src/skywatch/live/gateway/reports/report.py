@@ -6,6 +6,7 @@ from typing import Any, Final
 import numpy as np
 from msgspec.structs import asdict
 
+from skywatch.core.engine.tracking.no_fix import STANDS_S
 from skywatch.formats.alerts import AreaEvent
 from skywatch.formats.reports import Account, Flight
 from skywatch.live.delivery.stories import circle, points
@@ -29,8 +30,10 @@ def make_report(event: AreaEvent, account: Account, operator: str) -> dict[str, 
     source = account.footprint and locate(account.footprint)._asdict()
     report = {
         "event": asdict(event),
-        "since": event.spoofed_from,
-        "until": max([event.spoofed_until, *(each.until for each in flights if each.spoofed)]),
+        "since": min(
+            [event.spoofed_from, *(f.since for f in flights if f.spoofed and not f.no_fix)]
+        ),
+        "until": max([event.spoofed_until, *(f.until for f in flights if _dates(f, event))]),
         "area": dict(zip(_CIRCLE, area, strict=True)),
         "lowest_ft": int(levels_ft.min()) if len(levels_ft) else None,
         "highest_ft": int(levels_ft.max()) if len(levels_ft) else None,
@@ -38,6 +41,11 @@ def make_report(event: AreaEvent, account: Account, operator: str) -> dict[str, 
         "flights": [_told(each) for each in flights if operator in each.operators],
     }
     return report | {"notam": draft_notam(report)}
+
+
+def _dates(flight: Flight, event: AreaEvent) -> bool:
+    """A flight may be saved a moment after its event. One whose fix stays lost dates nothing."""
+    return flight.spoofed or flight.until <= event.spoofed_until + STANDS_S
 
 
 def _whole(parts: Iterable[Flight]) -> list[Flight]:

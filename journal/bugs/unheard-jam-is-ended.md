@@ -1,0 +1,29 @@
+# A jam whose receivers dropped out was declared ended
+
+Found by an independent test of the console. 93 of 100 receivers were silenced for 90 s. The event ended, with a firm end in its NOTAM, while the jammer ran for five minutes more.
+A second event then opened for it.
+
+**Cause.** An event ended after 90 s with no sign of the attack, and silence is no sign. Events of spoofing did the same.
+
+**Fix.** An end also needs evidence. Without it the event stays open and is `unheard`, and its NOTAM's end stays an estimate. After 30 minutes, when an unheard incident closes too, it ends with `ending: unheard`.
+
+- Of spoofing: more of its last victims were cleared than fell silent.
+- Of jamming: each renewal saves a quorum, of four fifths of the aircraft in its circle with a fix and half of those without. It falls by at most half in 20 minutes. The jam is calm once more than that are heard there, most with a fix.
+  Both are in the alert log, so a new dispatcher goes by them. It ends 60 s later at the soonest.
+
+| rejected on paper | why |
+| --- | --- |
+| Ask the map of coverage | `score` has none, and an empty sky that is covered shows nothing of a jammer. |
+| Any aircraft that regains its fix | So does one that flies out of the jam, towards the receivers that are left. |
+| Count the aircraft that fell silent | A new dispatcher has not seen them go. |
+| Three aircraft with a fix in the circle | A jammer spares low ones, and those behind it. |
+| A notice when it goes unheard | Programs are promised one opening and one ending. |
+
+**Measured** by `benchmarks/endings.py --seeds 1 2`: in 20 runs of five kinds of attack, half of them with that silence for 150 s, each was one event, and ended as `recovered`.
+
+**Cost.** An attack that stops as its last aircraft land or leave earshot now stays open, and `unheard`, until others are heard there or for 30 minutes.
+Jamming that begins there meanwhile is taken for the same event, and has its mark.
+
+**Tests changed.** Three had asserted that silence ends an event. They now assert the opposite, or let the aircraft recover. Two that wait for every event to end allow for the 30 minutes.
+
+**Tests.** `test_a_jam_whose_receivers_drop_out_is_unheard_and_not_over` and the next in tests/live/delivery/test_jamming.py, and `test_an_event_that_goes_unheard_carries_on_as_the_same_and_is_given_up_at_last` in test_area_events.py.
