@@ -12,6 +12,8 @@ that checks can fail, and not only that a planted bug's text applies.
 The checks on `lost` took the engine's word that a message was `outvoted`, so a record in which all were outvoted and no `lost` was sent passed.
 They now take it only where the simulator had two transmitters on one address.
 
+The rig also checks `basis`, `confidence` and track points, each with a spoiled record that fails it. In the first run none of 1,244 points was outside its radius.
+
 **Still open.**
 
 - Timed promises are expected failures, which may pass. On three shared cores a whole restart took 8 s in one run and 27 s in

@@ -19,7 +19,7 @@ SILENCE_S = 1.5
 """A client leaves a gateway that is silent for this long, as docs/api.md tells it to."""
 LAST_WORDS_S = 240.0
 _RESUMING_S = 25.0
-_KINDS = "verdicts", "late", "status", "lost", "alerts", "pauses", "visits", "refusals"
+_KINDS = "verdicts", "late", "status", "lost", "tracks", "alerts", "pauses", "visits", "refusals"
 _BROKEN = aiohttp.ClientError, TimeoutError, OSError
 
 

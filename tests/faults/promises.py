@@ -30,6 +30,7 @@ _SUMS = {
     "incidents closed": "select count(distinct incident) from alerts "
     "where state = 'closed' and mine(incident)",
     "alerts posted": "select count(*) from posts where mine(operator)",
+    "track points": "select count(*) from points where mine(client)",
     "lost events": "select count(lost_at) from told",
     "verdicts replayed": "select sum(given) from replays where mine(what)",
     "faults": "select count(*) from faults where mine(began)",
@@ -37,6 +38,8 @@ _SUMS = {
 _NEEDS = {
     "archived thrice": "archivable",
     "archive keeps up (speed)": "archivable",
+    "a track point comes once": "points",
+    "tracks are where the aircraft are": "points",
     "partial is shown": "absences",
     "cut-off gateways send clients on (speed)": "faults where len(cut_off) > 0",
     "cut-off nodes send feeders on (speed)": "faults where len(cut_off) > 0 and not datacenter",

@@ -317,6 +317,41 @@ union all
 select time, id, error_km, resolution_km from beyond
 where (select count(distinct aircraft) from beyond) > (select ceil(count(*) / 20) from episodes);
 
+-- promise: a clean has a basis
+-- Engines 1 to 3 gave none.
+select issued as time, id, verdict, basis from verdicts
+where verdict = 'clean' and not regexp_matches(model, '^e[123]-') and coalesce(basis, '') not in ('timing', 'fingerprint');
+
+-- promise: confidence only rises
+select issued as time, client, incident, confidence from alerts where mine(client)
+window turn as (partition by client, incident order by seq)
+qualify confidence not in ('confirmed', 'unconfirmed')
+    or (lag(confidence) over turn = 'confirmed' and confidence is distinct from 'confirmed')
+    or (lag(confidence) over turn is not null and confidence is null);
+
+-- promise: a track point comes once
+select time, client, aircraft, count(*) as times from points where mine(unhex(aircraft))
+group by all having times > 1;
+
+-- promise: tracks are where the aircraft are
+-- The record has true places only during spoofs. At most one point in 20 is outside its radius.
+with truth as (
+    select printf('%06x', aircraft) as aircraft, time, true_lat, true_lon from 'messages.parquet'
+    where episode >= 0
+        and aircraft in (select aircraft from 'messages.parquet' group by all having count(distinct flight) = 1)
+),
+placed as (
+    select p.*, (p.time - a.time) / (b.time - a.time) as along,
+        111.2 * sqrt((lat - a.true_lat - along * (b.true_lat - a.true_lat)) ^ 2
+            + (cos(radians(lat)) * (lon - a.true_lon - along * (b.true_lon - a.true_lon))) ^ 2) as error_km
+    from (select distinct aircraft, time, lat, lon, radius_km from points) p
+    asof join truth a on a.aircraft = p.aircraft and p.time >= a.time
+    asof join truth b on b.aircraft = p.aircraft and p.time < b.time
+    where b.time - a.time < 2
+)
+select time, aircraft, error_km, radius_km from placed
+where mine(aircraft) and error_km > radius_km and (select avg((error_km > radius_km)::int) from placed) > 0.05;
+
 -- promise: no false incident
 -- An incident is opened only by a message that was sent during a spoof, or as its aircraft jumped back.
 select i.issued as time, i.incident, dated - last as after_s

@@ -10,6 +10,7 @@
 | `late-*.jsonl.zst`     | the same for its `late` events                                  |
 | `status-*.jsonl.zst`   | for its `status` events                                         |
 | `lost-*.jsonl.zst`     | for its `lost` events                                           |
+| `tracks-*.jsonl.zst`   | for its `tracks` events                                         |
 | `alerts-*.jsonl.zst`   | and for its alerts                                              |
 | `pauses-*.jsonl.zst`   | each time that an open stream gave no sign of life for a second |
 | `visits-*.jsonl.zst`   | each of its requests for a stream, and how long that lasted     |

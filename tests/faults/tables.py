@@ -15,14 +15,14 @@ _VERDICT = """struct(
     id text, aircraft text, seq bigint, after_seq bigint, revision int, verdict text,
     resolution_km double, frame text, "time" double, issued double, lat double, lon double,
     model text, receptions bigint[], incident text, true_lat double, true_lon double,
-    true_radius_km double, outvoted bool
+    true_radius_km double, outvoted bool, basis text
 )"""
 _DELIVERIES = f"""
     select client, event * 1000000 + place as turn, received, v.id, v.aircraft, v.seq, v.revision,
         v.after_seq, parse_filename(filename) like 'late-%' as late,
         v.verdict, v.resolution_km, v.time as dated, v.issued, v.lat, v.lon, v.model, v.incident,
         v.true_lat as put_lat, v.true_lon as put_lon, v.outvoted is true as outvoted,
-        v.receptions, hash(unhex(v.frame)) as bytes, content_of(v) as content,
+        v.basis, v.receptions, hash(unhex(v.frame)) as bytes, content_of(v) as content,
         slice_of(unhex(v.aircraft)) as slice
     from (
         select * exclude (data), unnest(data) as v, generate_subscripts(data, 1) as place

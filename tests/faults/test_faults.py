@@ -81,6 +81,19 @@ SPOILINGS = {
         "(select printf('%06x', aircraft) from 'messages.parquet' "
         "group by all having max(error_km) < 99)",
     ),
+    "a clean has no basis": (
+        "a clean has a basis",
+        f"update deliveries set basis = null where id = {_NUMBERED}",
+    ),
+    "a confidence falls": (
+        "confidence only rises",
+        "update alerts set confidence = if(state = 'opened', 'confirmed', 'unconfirmed')",
+    ),
+    "track points come again": ("a track point comes once", "insert into points from points"),
+    "tracks are 5 km out": (
+        "tracks are where the aircraft are",
+        "update points set lat = lat + 0.045",
+    ),
     "an alert is skipped": ("each alert once", "delete from alerts where seq = 2"),
     "an alert is not posted": ("webhooks get every alert", "delete from posts where seq = 2"),
 }

@@ -74,9 +74,16 @@ create table alerts as
 select client, split_part(client, '.', 1) as operator, event, received, data::text as content,
     (data ->> 'seq')::int as seq, data ->> 'incident' as incident, data ->> 'state' as state,
     data ->> 'aircraft' as aircraft, (data ->> 'issued')::double as issued,
-    data ->> 'verdict_id' as verdict_id
+    data ->> 'verdict_id' as verdict_id, data ->> 'confidence' as confidence
 from read_json('alerts-*.jsonl.zst', format = 'newline_delimited', columns = {
     client: 'text', event: 'bigint', received: 'double', data: 'json'
+});
+
+create table points as
+select client, received, unnest(data, recursive := true)
+from read_json('tracks-*.jsonl.zst', format = 'newline_delimited', columns = {
+    client: 'text', received: 'double',
+    data: 'struct(aircraft text, "time" double, issued double, lat double, lon double, radius_km double, reason text, incident text)[]'
 });
 
 create table hooked as from 'hooked.json';
