@@ -30,6 +30,6 @@ all jump before an area is known.
 
 ## What is left
 
-A timed bad fix among spoofed neighbours still opens an `unconfirmed` incident. The third bad fix running still counts as a spoof that flickers.
+A timed bad fix among spoofed neighbours opened an `unconfirmed` incident, until we [took the first option](bugs/bad-fix-among-neighbours.md). The third bad fix running still counts as a spoof that flickers.
 
-Tests: the three on neighbours in tests/core/engine/test_witnesses.py.
+Tests: the two on neighbours in tests/core/engine/test_witnesses.py.

@@ -499,7 +499,7 @@ Eight clusters at a time on one machine (57fa783, seeds from 93100 and 94100) th
 | --- | --- |
 | With two connections, `status` never passed after three of the cuts. | [Cured](live-first.md#held-back-for-good) in ba43ff4. It then passed after all 16 network faults, on the same seeds and on four new ones. |
 | A second incident for an aircraft that had been cleared | [Cured](evidence-after-outages.md#two-more-from-more-runs) in 6548608. |
-| An incident for an aircraft that took off from a spoofer's airport, on another's address | Not cured. The other track's going on should count as a shared address at once. |
+| An incident for an aircraft that took off from a spoofer's airport, on another's address | [Cured later](bugs/first-seen-in-spot-convicts.md). |
 | `partial` for 35 s after a dead machine was removed | Not traced. |
 
 Neither cure has run at peak. The first eight of those clusters shared the host with ten others, at a load of up to 170.

@@ -19,6 +19,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
+- [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [new-writer-misses-points](new-writer-misses-points.md): A new writer's first track points missed an incident's distant operators
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
@@ -58,6 +59,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [backlog-leap-convicts](backlog-leap-convicts.md): An honest aircraft that seemed to leap within a backlog got an incident
 - [backlog-misroutes-suspects](backlog-misroutes-suspects.md): In a tick that caught up, a suspect was not sent where its verdict put it
 - [backup-mixes-two-histories](backup-mixes-two-histories.md): After a folder was put back from a copy, `backup` kept the abandoned history
+- [bad-fix-among-neighbours](bad-fix-among-neighbours.md): Among spoofed neighbours, a bad fix of under a second opened an incident
 - [bad-input-gives-500](bad-input-gives-500.md): Two kinds of bad request got 500
 - [bad-sector-crash-loop](bad-sector-crash-loop.md): One unreadable file crashed a storage node for ever
 - [batched-feeds-hide-jumps](batched-feeds-hide-jumps.md): Without clocks, feeds that flush every 0.5 s hid one jump in seven
@@ -150,6 +152,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [figures-not-rerun](figures-not-rerun.md): Some stated figures were not measured on this code
 - [first-repeat-takes-verdict](first-repeat-takes-verdict.md): With no counters, a first repeat took over the verdict of the sending before
 - [first-repeat-two-seqs](first-repeat-two-seqs.md): A first repeat took two `seq`s when its copies came out of order
+- [first-seen-in-spot-convicts](first-seen-in-spot-convicts.md): An aircraft that took off in a spot, on an address in use, got an incident
 - [flicker-hides-jump](flicker-hides-jump.md): Without clocks, a jump that flickered before it held was never alerted
 - [flickering-spoof-cleared](flickering-spoof-cleared.md): A spoof that flickered was cleared while it went on
 - [freeze-at-outage-unjudged](freeze-at-outage-unjudged.md): An aircraft that froze as an outage began got no verdict on its first messages after it
@@ -210,6 +213,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [late-verdict-unrouted](late-verdict-unrouted.md): A late verdict with no position missed its aircraft's operator
 - [layout-on-full-disk-stops-machine](layout-on-full-disk-stops-machine.md): A new layout stopped a machine whose disk was full
 - [leak-cure-holds-webhooks](leak-cure-holds-webhooks.md): The runbook's cure for a leaked folder left every webhook silent
+- [level-spoof-blamed-on-altitude](level-spoof-blamed-on-altitude.md): A level spoof was confirmed as a false altitude
 - [level-spread-is-nan](level-spread-is-nan.md): A receiver's learned spread of levels was NaN
 - [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [limit-as-text-wrong-cause](limit-as-text-wrong-cause.md): A limit written as text was refused as out of range

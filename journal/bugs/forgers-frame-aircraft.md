@@ -55,4 +55,17 @@ On a fresh seed of that script, 5 of 180 sudden forgeries framed their victim, a
 **What is left.** In the three that we read, either only the forgers had timed the aircraft so far, or one honest range met theirs twice running. Those messages are the very ones of a true spoof, and forgers who know
 an honest receiver's site could always arrange the second. But where a second honest clock disagrees in other messages, a better test could tell. Untried: asking that every recent hearer has been in a message that met.
 
-Tests: `test_forgers_who_frame_an_aircraft_that_one_honest_receiver_hears_cannot_confirm_it` in tests/core/engine/test_witnesses.py, and tests/core/engine/test_accord.py, whose forged drag is expected to fail.
+## Meeting beyond chance
+
+Over 45 s, more of those drags were confirmed. While a gap is small, four ranges nearly always meet, and a drag's growth needed no meeting at all.
+Now growth confirms only with seven clocks. Four to six hearers must meet in eight messages running, where a gap under 3 km counts only with five, and one over 10 km counts fourfold.
+
+| confirmed, of 60 victims, with 1; 2; 3 honest clocks | before | now |
+| --- | --- | --- |
+| as a drag | 26; 9; 5 | 12; 1; 0 |
+| with the track | 11; 1; 0 | 11; 1; 0 |
+
+As many are framed as before. On seeds 1000 and 1001, against 2335af33, true incidents confirmed fell from 97.7 to 96.5% in `everyday`, 92 to 87% in `jamming-drag` and 77 to 67% on `coast-14`.
+Alerts within 30 s moved by at most two points in those, `coast-8`, `altitude` and `jamming`. Untried: never confirming on the arrival times of fewer than five.
+
+Tests: `test_forgers_who_frame_an_aircraft_that_one_honest_receiver_hears_cannot_confirm_it` in tests/core/engine/test_witnesses.py, and tests/core/engine/test_accord.py, whose forgery from the start is expected to fail.

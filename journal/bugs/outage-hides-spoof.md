@@ -19,7 +19,7 @@ That made a busy log slower. In the recorder's test it had been on time within 2
 **Third fix.** A [second look](../second-look.md) now finds spoofs among late verdicts, so order is no longer worth any wait. A log goes in order for 75 ticks, or 15 s, and then puts live
 traffic first. We kept those 15 s, since numbered verdicts can be `clean`, late ones cost scorers more, and the oldest part of an outage is what a look may not reach.
 
-**Not measured:** an outage of minutes on a busy cluster. If its rest is not recorded within ten minutes of being sent, it gets no look.
+**Not measured:** an outage of minutes on a busy cluster. If its rest is not recorded within [an hour](long-outage-spoof-unalerted.md) of being sent, it gets no look.
 
 Tests: `test_an_outage_of_minutes_is_gone_through_in_order_so_many_a_tick` and `test_live_traffic_is_recorded_within_20_s_of_an_outage_s_end` in tests/live/ingest/test_recorder.py,
 for outages of up to 590 s.

@@ -27,4 +27,8 @@ The two places meet where an aircraft crosses the line through two hearers. The 
 A claim that leapt far no longer picks between them either. Over twelve coasts of three receivers, points over three radii out fell from 6,312 to 0.
 It costs points there: 63,682 are left, where 81,114 of 87,980 had been inside their radius. A staged aircraft that turns back at the line did not show the fault, so tests/core/engine/test_coast_tracks.py uses seed 73009.
 
+A fresh world with four receivers nearly in line still had a track 49 km out. Its rival had been started where the fit is vague, strayed, and lost to one frame.
+So a frame of four or more now rules the second place out only if it fits nowhere near it. That world's 140 far points went, with 35 sound ones.
+No staged flight showed it, so `test_a_second_place_that_fits_is_not_ruled_out_because_its_filter_strayed` moves the rival itself.
+
 Test: `test_a_low_aircraft_beyond_a_close_pair_of_its_three_hearers_is_not_put_beside_them` in tests/core/engine/test_tracks.py.

@@ -9,8 +9,9 @@ from typing import Final, NamedTuple, TypeVar
 import pyarrow as pa
 
 from skywatch.base.jit import Array
-from skywatch.core.engine.backlogs import NO_REVIEW, OLDEST_S, Review
+from skywatch.core.engine.backlogs import NO_REVIEW, Review
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.judging.arrears import OLDEST_S
 from skywatch.core.engine.outcome import IncidentChange, Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.intake.records import Batch
@@ -21,7 +22,7 @@ from skywatch.history.archive.tables.frames import among
 from skywatch.history.archive.tables.verdicts import ticks_table
 
 KEPT_RECEPTIONS: Final = 20_000_000
-"""With their verdicts, about 1.4 GB. Above 32,000 a second, a look cannot reach back as far."""
+"""With their verdicts, about 1.4 GB. Above 5,500 a second, a look cannot reach back as far."""
 
 _T = TypeVar("_T")
 

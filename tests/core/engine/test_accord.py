@@ -81,7 +81,6 @@ def test_three_hearers_who_all_turn_on_a_smooth_track_cannot_confirm_it():
     assert is_only_unconfirmed(stage, "a wrong clock")
 
 
-@pytest.mark.xfail(reason="forgers-frame-aircraft", strict=True)
 def test_three_forgers_cannot_confirm_a_drag_that_two_honest_clocks_deny():
     stage, rng = Stage(), np.random.default_rng(0)
     for head in range(HEAD, HEAD + 40):
@@ -93,6 +92,13 @@ def test_three_forgers_cannot_confirm_a_drag_that_two_honest_clocks_deny():
             stage.send(t, claim, forged, order[-3:][heard[-3:]], head=head)
     stage.run()
     assert "confirmed" not in {change.confidence for change in stage.incidents}
+
+
+@pytest.mark.xfail(reason="forgers-frame-aircraft", strict=True)
+def test_three_forgers_who_mistime_a_track_from_its_start_open_no_incident():
+    stage = framed_by_three(1, 0)
+    stage.run()
+    assert not stage.incidents
 
 
 def test_one_drifting_clock_does_not_overrule_a_crowd_that_keeps_changing():

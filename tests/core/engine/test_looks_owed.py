@@ -4,8 +4,12 @@ import numpy as np
 import pytest
 
 from skywatch.core.engine.engine import Engine
-from tests.core.engine.stage import T0, Stage
-from tests.core.engine.test_late import hold
+from skywatch.core.intake.records import empty_batch
+from skywatch.offline.looking_back import LookingBack
+from tests.core.engine.stage import EVERYONE, T0, Stage
+from tests.core.engine.test_late import ASIDE, hold
+
+TOO_OLD = pytest.mark.xfail(reason="long-outage-spoof-unalerted", strict=True)
 
 
 def owed(stage):
@@ -30,3 +34,25 @@ def test_one_stalled_feed_is_owed_none():
 
 def test_a_span_that_other_hearers_checked_finely_is_owed_none():
     assert not len(owed(hold(Stage().fly(0, 100, by=range(2, 8)), 40, 60, 70, by=range(2))))
+
+
+@pytest.mark.parametrize("outage_s", [700, 3400, pytest.param(4000, marks=TOO_OLD)])
+def test_a_spoof_that_waited_out_a_long_outage_opens_an_incident(outage_s):
+    stage = hold(Stage().fly(0, 40).fly(80, 90), 40, 60, outage_s, ASIDE, by=EVERYONE)
+    hold(stage, 60, 80, outage_s, by=EVERYONE).run()
+    assert "afterwards" in stage.incidents[0].evidence
+
+
+def test_a_look_that_takes_twenty_minutes_still_alerts_an_aircraft_that_has_gone():
+    stage, engine = (
+        hold(Stage().fly(0, 40).fly(60, 70), 40, 60, 70, ASIDE, by=EVERYONE),
+        LookingBack(),
+    )
+    for now, batch in stage.batches():
+        engine.tick(batch, stage.model, now, now)
+        if engine.review.alerts:
+            break
+    for later in now + np.arange(10.0, 1200, 10):
+        Engine.tick(engine, empty_batch(), stage.model, later, later)
+    assert len(engine.owed_looks())
+    assert engine.tick(empty_batch(), stage.model, now + 1200, now + 1200)[0].incidents

@@ -19,3 +19,4 @@ def test_spoofs_on_a_thin_coast_get_no_honest_aircraft_an_incident(seed):
         sky.add_flight(course, alt_m=random.uniform(1.5e3, 10e3), claim=claim)
     result = score(sky)
     assert not result.alerts_of(*honest) and len(result.opened()) >= 16
+    assert not any("broadcast altitude" in alert["evidence"] for alert in result.alerts)

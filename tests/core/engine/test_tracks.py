@@ -11,7 +11,17 @@ from skywatch.core.model.sites import make_sites
 from skywatch.live.scoring.agreement import agree
 from skywatch.testbed.simulator.squitter import STATUS, unplaced_body
 from tests.core.engine.fingerprint.test_evidence import Taught
-from tests.core.engine.stage import EVERYONE, HEAD, HEIGHT_M, T0, Stage, cruise, first, near
+from tests.core.engine.stage import (
+    EVERYONE,
+    HEAD,
+    HEIGHT_M,
+    T0,
+    Stage,
+    cruise,
+    first,
+    near,
+    passing_by,
+)
 from tests.core.engine.test_true_position import turning
 
 TYPE_CODE_0 = unplaced_body(0, HEIGHT_M, 0)
@@ -77,6 +87,20 @@ def test_a_low_aircraft_beyond_a_close_pair_of_its_three_hearers_is_not_put_besi
     stage.trust_clocks()
     if points := stage.jam(0, 120, beyond, range(3), unplaced_body(0, 630.0, 0)).points():
         errors_m(points, beyond)
+
+
+def test_a_second_place_that_fits_is_not_ruled_out_because_its_filter_strayed():
+    stage, engine = Jammed(), Engine()
+    sites = [near(-126, 2), near(-125, 2), near(67, 10), near(94, 5)]
+    stage.model = Model.blank(make_sites([*"abcd"], *zip(*sites, strict=True), 100.0))
+    stage.trust_clocks()
+    for now, batch in stage.jam(0, 30, passing_by(92, 28), range(4)).batches():
+        if now == T0 + 15:
+            rivals = engine._tracker.pursuits.table.rows["belief"]["flights"][:, 1]
+            assert rivals["time"].any()
+            rivals["y"] += 8000
+        assert not len(engine.tick(batch, stage.model, now, now)[0].tracks)
+    assert engine.snapshot().pursued["belief"]["second_m"] > 30e3
 
 
 def test_an_altitude_that_is_stuck_does_not_move_the_track():

@@ -59,14 +59,6 @@ def test_a_bad_fix_of_one_second_opens_no_incident(make, km):
     assert not stage.incidents
 
 
-def test_where_neighbours_are_spoofed_a_jump_is_alerted_at_its_second_message():
-    stage = with_zone(Stage(), ZoneKind.AREA, cruise(0), 150)
-    stage.fly(0, 20).fly(20, 25, claim=north(2)).run()
-    assert opened_at(stage) == [pytest.approx(20.6, abs=0.1)]
-    confirmed = [change for change in stage.incidents if change.confidence == "confirmed"]
-    assert 21 < confirmed[0].issued - T0 < 22.5
-
-
 def bad_fix_among_spoofed_neighbours(stage, km):
     with_zone(stage, ZoneKind.AREA, cruise(0), 150).fly(0, 20).fly(21.5, 30)
     for k, t in enumerate((20, 20.45, 20.95)):
@@ -81,8 +73,8 @@ def test_without_clocks_a_bad_fix_among_spoofed_neighbours_opens_no_incident(km)
 
 
 @pytest.mark.parametrize("km", [1, 2, 5, 50, 300])
-def test_a_timed_bad_fix_among_spoofed_neighbours_is_never_confirmed(km):
-    assert is_only_unconfirmed(bad_fix_among_spoofed_neighbours(Stage(), km), "a bad fix")
+def test_a_timed_bad_fix_among_spoofed_neighbours_opens_no_incident(km):
+    assert not bad_fix_among_spoofed_neighbours(Stage(), km).incidents
 
 
 @pytest.mark.parametrize("km", [5, 50])
@@ -263,6 +255,15 @@ def test_a_jump_into_a_spot_is_alerted_at_its_second_message():
     stage = with_zone(clockless(), ZoneKind.SPOT, near(0, 200), 5)
     stage.fly(0, 20, by=PAIR).fly(20, 25, circling, by=PAIR).run()
     assert opened_at(stage) == [pytest.approx(20.6, abs=0.1)]
+
+
+@pytest.mark.parametrize(("other_until_s", "incidents"), [(40, 0), (20, 1)])
+def test_a_take_off_in_a_spot_is_no_jump_while_its_address_goes_on_elsewhere(
+    other_until_s, incidents
+):
+    stage = with_zone(clockless(), ZoneKind.SPOT, near(0, 200), 5).fly(0, other_until_s, by=PAIR)
+    stage.fly(20.25, 26, circling, circling, by=(1, 2), alt_m=2000).run()
+    assert len(opened_at(stage)) == incidents
 
 
 def test_an_aircraft_that_flies_through_a_spot_is_clean_if_clocks_confirm_it():

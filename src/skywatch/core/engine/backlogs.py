@@ -14,13 +14,10 @@ from skywatch.core.engine.judging.context import Work
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.outcome import IncidentChange, incident_id
 from skywatch.core.engine.roster import Roster
-from skywatch.core.engine.sequencing.history.chains import KEPT_S
 from skywatch.core.engine.sequencing.records import NONE
 
-OLDEST_S: Final = KEPT_S
-"""No look is owed for what was sent longer ago than this."""
-LATEST_ALERT_S: Final = OLDEST_S + arrears.LAPSES_S
-"""Nor is a finding taken later than this after its message."""
+LATEST_ALERT_S: Final = arrears.OLDEST_S + arrears.LAPSES_S
+"""No finding is taken later than this after its message."""
 
 OWED = np.dtype([("since", "f8"), ("until", "f8"), ("aircraft", "u4")], align=True)
 """A span of an aircraft's flight that wants a second look."""

@@ -4,7 +4,7 @@
 | --- | --- |
 | gathers | copies of it come too late to be evidence, from two or more hearers |
 | is owed | they have stopped coming, and its verdicts did not check the aircraft finely anyway |
-| is done with | a look has been taken, or none has for ten minutes |
+| is done with | a look has been taken, or none has for half an hour |
 
 One stalled feed is no worse than one missing receiver, so it costs no look.
 """
@@ -23,7 +23,9 @@ from skywatch.core.engine.sequencing.records import NONE
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY
 
-LAPSES_S: Final = 600.0
+OLDEST_S: Final = 3600.0
+"""No look is owed for what was sent longer ago. Each reads all that has been recorded since."""
+LAPSES_S: Final = 1800.0
 
 _QUIET_S: Final = 4.0  # after the last late copy; by then its neighbours have their verdicts
 _GATHERS_S: Final = 30.0  # at most, since a choked feed never stops being late
@@ -67,7 +69,7 @@ def advance(sky: Sky, now: float, looked: float, work: Work) -> tuple[float, flo
         arrears = aircraft.arrears
         if sky.addresses[slot] == NONE:
             continue
-        if arrears.owed_at <= looked or arrears.owed_at + LAPSES_S <= now:
+        if arrears.owed_at <= looked or arrears.lapses <= now:
             arrears.owed_at = 0.0
         if arrears.began and not arrears.owed_at:
             ends = min(arrears.grew + _QUIET_S, arrears.began + _GATHERS_S)
@@ -76,14 +78,14 @@ def advance(sky: Sky, now: float, looked: float, work: Work) -> tuple[float, flo
             else:
                 due, gathering = min(due, ends), True
         if arrears.owed_at:
-            due, owed_at = min(due, arrears.owed_at + LAPSES_S), min(owed_at, arrears.owed_at)
+            due, owed_at = min(due, arrears.lapses), min(owed_at, arrears.owed_at)
     return due, owed_at + _AWAITS_OTHERS_S * gathering
 
 
 @inner
 def _owe_unchecked(sky: Sky, aircraft: Aircraft, now: float, work: Work) -> None:
     """Of the gathered span, from the first gap between fine verdicts that could hide a spoof."""
-    arrears, since = aircraft.arrears, max(aircraft.arrears.since, now - chains.KEPT_S)
+    arrears, since = aircraft.arrears, max(aircraft.arrears.since, now - OLDEST_S)
     first = chains.read_numbered(sky.pages, aircraft, since, work.cursor, work.entries)
     for entry in work.entries[first:]:
         if since < entry.time < arrears.until and _is_fine(entry):
@@ -98,7 +100,7 @@ def _owe(aircraft: Aircraft, since: float, until: float, now: float) -> None:
     arrears = aircraft.arrears
     if until - since > GLITCH_S:
         arrears.owed_since = arrears.owed_since if arrears.owed_at else since
-        arrears.owed_until, arrears.owed_at = until, now
+        arrears.owed_until, arrears.owed_at, arrears.lapses = until, now, now + LAPSES_S
 
 
 @inner

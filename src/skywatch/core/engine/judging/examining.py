@@ -11,6 +11,7 @@ from skywatch.base.jit import Array, inner
 from skywatch.core.engine.copies import Claim
 from skywatch.core.engine.judging import kinematics, standing
 from skywatch.core.engine.judging.context import Tick, Work
+from skywatch.core.engine.judging.jumps import GLITCH_S
 from skywatch.core.engine.judging.reasons import Reason
 from skywatch.core.engine.judging.records import Aircraft, Sky, Track
 from skywatch.core.engine.judging.timing import ranges, steady
@@ -60,10 +61,13 @@ def examine(sky: Sky, slot: int, message: Message, count: int, tick: Tick, work:
         if not track.truth.time:
             track.misfit_m = kinematics.least_frozen_error_m(aircraft.still)
         standing.convict(track, Reason.FROZEN.value, time, aircraft.still.since)
-    elif track.in_spot and seen_m > _CONFIRMED_M and _is_held_in_spot(track, time):
-        track.misfit_m = max(track.misfit_m, track.leap_m)
-        reason = Reason.JUMP_SPOT.value if _has_leapt(track, time) else Reason.SPOT.value
-        standing.convict(track, reason, time, track.began)
+    elif track.in_spot and seen_m > _CONFIRMED_M:
+        other = sky.tracks[slot, 1 - message.track]
+        leapt = _has_leapt(track, time) and not _may_be_twin(aircraft, track, other, time)
+        if _is_held_in_spot(track, leapt, time):
+            track.misfit_m = max(track.misfit_m, track.leap_m)
+            reason = Reason.JUMP_SPOT.value if leapt else Reason.SPOT.value
+            standing.convict(track, reason, time, track.began)
 
 
 @inner
@@ -98,12 +102,19 @@ def _has_leapt(track: Track, time: float) -> bool:
 
 
 @inner
+def _may_be_twin(aircraft: Aircraft, track: Track, other: Track, time: float) -> bool:
+    """A track at another height is another aircraft's, until the one that it left falls silent."""
+    level = kinematics.is_level(track.alt_m - other.alt_m, abs(time - other.motion.time))
+    return not level and (time - track.began < GLITCH_S or is_shared(aircraft, track, other, time))
+
+
+@inner
 def _is_in(zones: Array, kind: int, point: Point, time: float) -> bool:
     return zone_at(zones, kind, point, time) != NO_ZONE
 
 
 @inner
-def _is_held_in_spot(track: Track, time: float) -> bool:
+def _is_held_in_spot(track: Track, leapt: bool, time: float) -> bool:
     """Honest aircraft cross a spot and land in it, so one more thing must be against the claim."""
     if standing.timing_resolution_km(track, time) < math.inf:
         return False
@@ -111,7 +122,7 @@ def _is_held_in_spot(track: Track, time: float) -> bool:
     slow = motion.ground_speed_m_s(track.motion) + unsure_m_s < _SPOT_SPEED_M_S
     elsewhere = track.fingerprint.finding.strength > _HEARD_ELSEWHERE
     lingers = slow and track.alt_m > _SPOT_HEIGHT_M
-    return bool(track.reason or _has_leapt(track, time) or elsewhere or lingers)
+    return bool(track.reason or leapt or elsewhere or lingers)
 
 
 @inner

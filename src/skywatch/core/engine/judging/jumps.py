@@ -7,8 +7,7 @@ to rule out a forger. A jump that no aircraft could make needs less still: only 
 not against the old place.
 
 Honest transponders send the odd wild fix, so the old track must have been gone for over a second.
-If the claim flickers, two messages will do. So they will where neighbours are known to be spoofed,
-but only by arrival times, and the incident is unconfirmed until the jump has lasted.
+If the claim flickers, two messages will do.
 """
 
 import math
@@ -37,7 +36,6 @@ from skywatch.core.engine.sequencing.position.tracks import (
 )
 from skywatch.core.engine.sequencing.records import ADRIFT_S, NONE, Message, is_adrift
 from skywatch.core.intake.records import BACKLOG
-from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 
 OUTLAST_GLITCH = 4  # positions go out at least 0.4 s apart, so this many span over a second
 GLITCH_S = 1.25  # a second, and the most that three messages can span beyond it
@@ -99,12 +97,12 @@ def test(
     near = sky.tracks[slot, newest.track] if decoded else old
     anchor = decode_on(near, newest.body)[2]
     shared = kinematics.is_shared(sky.aircraft[slot], newest.claim.time)
-    ripe, brief = _has_lasted(sky, old, near, newest, shared, work.open[:count], tick.zones)
+    ripe = _has_lasted(sky, old, near, newest, shared, work.open[:count])
     if not ripe or _may_be_misdated(sky.aircraft[slot], old, newest):
         return Reason.NONE.value, False
     far = motion.miss_m(old.motion, anchor, newest.claim.time) > 1e3 * LONG_JUMP_KM
     plain = far or near.leap_m > _PLAIN_LEAP_M
-    comparable = decoded and is_confirmed(near) and plain and not brief
+    comparable = decoded and is_confirmed(near) and plain
     timed = unfit = compared = kept = 0
     total_chi2 = most_chi2 = total_llr = 0.0
     rivals.begin(work.debts)
@@ -131,7 +129,7 @@ def test(
         if near.reason == Reason.JUMP.value or near.reason == Reason.LEAP.value:
             near.convicted, near.reason = 0.0, Reason.NONE.value
     if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
-        reason = Reason.JUMP_BRIEF.value if brief else Reason.JUMP_TIMING.value
+        reason = Reason.JUMP_TIMING.value
     elif compared and total_chi2 > -_MESSAGE_CHI2 and kinematics.is_steady(old, OUTLAST_GLITCH):
         if far and compared >= 2 and total_llr > CONVINCING * compared:
             reason = Reason.JUMP_FINGERPRINT.value
@@ -141,18 +139,21 @@ def test(
             unbroken = (missed and soon) or standing.is_crawling(near)
             if total_llr > (NOT_AGAINST if unbroken else FAVOURED) * compared:
                 reason = Reason.JUMP.value
-    stronger = confirms(reason) or reason == Reason.JUMP_BRIEF.value
     # Among messages that fit neither place, such as a twin's, one pair of clocks may fit by chance.
-    if min(most_chi2, total_chi2) >= rivals.LOUDEST_CHI2 and unfit <= timed and not stronger:
+    if (
+        min(most_chi2, total_chi2) >= rivals.LOUDEST_CHI2
+        and unfit <= timed
+        and not confirms(reason)
+    ):
         reason = Reason.JUMP_ONE_CLOCK.value
     return reason, True
 
 
 @inner
 def _has_lasted(
-    sky: Sky, old: Track, near: Track, newest: Message, shared: bool, open_: Array, zones: Array
-) -> tuple[bool, bool]:
-    """Whether the old track has been left long enough to test, and if it may yet be a glitch."""
+    sky: Sky, old: Track, near: Track, newest: Message, shared: bool, open_: Array
+) -> bool:
+    """Whether the old track has been left long enough to test."""
     strays, earliest, latest, third_at = 0, math.inf, 0.0, 0.0
     anchor, here_since = decode_on(near, newest.body)[2], math.inf
     for index in open_:
@@ -171,19 +172,16 @@ def _has_lasted(
         elif not message.placed and time > newest.claim.time:
             here = decode_on(old, message.body)[2]
             if motion.miss_m(old.motion, here, time) < honest.LEAST_ERROR_M:
-                return False, True  # it is back already
+                return False  # it is back already
     if third_at > here_since - LEAST_INTERVAL_S:  # others share the address
-        return False, True
+        return False
     if newest.track != NONE and not shared and near.began > old.motion.time:
         earliest = min(earliest, near.began)
     span_s = latest - earliest
     if span_s > GLITCH_S + 2.0 * newest.spread_s or (strays >= OUTLAST_GLITCH and span_s > 0.8):
-        return True, False
+        return True
     old_is_overdue = strays >= 2 and latest - old.motion.time > 3.0 * LEAST_INTERVAL_S
-    if kinematics.is_flickering(old, latest):
-        return old_is_overdue, False
-    there = motion.predict(old.motion, latest)
-    return old_is_overdue and zone_at(zones, ZoneKind.AREA.value, there, latest) != NO_ZONE, True
+    return old_is_overdue and kinematics.is_flickering(old, latest)
 
 
 @inner

@@ -30,8 +30,8 @@ class Reason(IntEnum):
     JUMP_ONE_CLOCK = 14  # as JUMP_TIMING, but the case needs every one of its receivers
     GROWTH = 15
     GROWTH_FEW_CLOCKS = 16  # one or two receivers could have feigned it
-    JUMP_BRIEF = 17  # as JUMP_TIMING, among spoofed neighbours, before it has outlasted a bad fix
-    DIVIDED_CLOCKS = 18  # arrival times of a few receivers, which fit no other place either
+    DIVIDED_CLOCKS = 17  # arrival times of a few receivers, which fit no other place either
+    GROWTH_SMALL_CROWD = 18  # three receivers could have feigned it, and are half of its clocks
 
 
 class Evidence(NamedTuple):
@@ -57,6 +57,7 @@ EVIDENCE: Final = {
     Reason.DIVIDED_CLOCKS: Evidence(_MISFIT, "a wrong clock or site at each of a few receivers"),
     Reason.GROWTH: Evidence(_DRAGGED),
     Reason.GROWTH_FEW_CLOCKS: Evidence(_DRAGGED, "one or two receivers whose clocks drift"),
+    Reason.GROWTH_SMALL_CROWD: Evidence(_DRAGGED, "three receivers whose clocks drift"),
     Reason.HEIGHT: Evidence("The signal's arrival times do not fit the broadcast altitude."),
     Reason.FINGERPRINT: Evidence(
         "The receivers that hear the aircraft are not those that would hear its broadcast "
@@ -64,7 +65,6 @@ EVIDENCE: Final = {
         "wrongly listed sites, or unusual reception through a duct or by shaded antennas,",
     ),
     Reason.JUMP_TIMING: Evidence(_STAYED),
-    Reason.JUMP_BRIEF: Evidence(_STAYED, "a bad fix of a second or less"),
     Reason.JUMP_ONE_CLOCK: Evidence(
         _STAYED, "a correction of its navigation, heard by one receiver with a wrong clock,"
     ),

@@ -5,7 +5,7 @@
 | 10 s | its standing: operators are sent `lost` |
 | 3 minutes | its tracks |
 | 10 minutes | its slot and its history, and keeps only its next `seq` |
-| 30 minutes | its incident, which keeps the slot until then |
+| 30 minutes | its incident, which keeps the slot until then, as does a second look |
 """
 
 import math
@@ -61,6 +61,7 @@ def mind(sky: Sky, slot: int, now: float, work: Work, out: Output) -> float:
     if aircraft.open:
         return math.inf
     remembered_until = max(aircraft.last_judged + chains.KEPT_S, aircraft.registered_until)
+    remembered_until = max(remembered_until, aircraft.arrears.lapses)
     if now < remembered_until:
         return remembered_until
     chains.forget(sky, aircraft)

@@ -11,7 +11,7 @@ import math
 
 from skywatch.base.geo import Point, distance_m, east_north_up, moved
 from skywatch.base.jit import inner
-from skywatch.core.engine.judging.timing import mirror
+from skywatch.core.engine.judging.timing import fix, mirror
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.tracking import altitude, finding, second_place
 from skywatch.core.engine.tracking import flight as flights
@@ -149,7 +149,7 @@ def _follow(belief: Belief, count: int, time: float, tick: Tick) -> None:
     chi2 = _offer(belief, 0, count, time, climb_m2_s, tick)
     if second.time:
         rival_chi2 = _offer(belief, 1, count, time, climb_m2_s, tick)
-        _choose(belief, chi2, rival_chi2, count)
+        _choose(belief, chi2, rival_chi2, count, tick)
         chi2 = min(chi2, rival_chi2)
     if chi2 < _most_chi2(count):
         if count >= 3 and (belief.checks < _PROBATION or belief.image_m):
@@ -197,7 +197,7 @@ def _watch_second_place(belief: Belief, count: int, reach_m: float, tick: Tick) 
 
 
 @inner
-def _choose(belief: Belief, chi2: float, rival_chi2: float, count: int) -> None:
+def _choose(belief: Belief, chi2: float, rival_chi2: float, count: int, tick: Tick) -> None:
     """A mistimed copy can favour the wrong flight, unless there are enough to check each other."""
     belief.lead *= _LEAD_KEPT
     if min(chi2, rival_chi2) < _most_chi2(count) and abs(chi2 - rival_chi2) > _DECISIVE_CHI2:
@@ -205,9 +205,23 @@ def _choose(belief: Belief, chi2: float, rival_chi2: float, count: int) -> None:
     if belief.lead <= -_WINNING_LEAD:
         belief.flights[0] = belief.flights[1]
     if abs(belief.lead) >= _WINNING_LEAD:
-        belief.flights[1].time = belief.second_m = 0.0
+        belief.flights[1].time = 0.0
+        belief.second_m = _fitting_second_m(belief.flights[0], count, tick) if count > 3 else 0.0
     elif _have_met(belief.flights[0], belief.flights[1]):
         belief.flights[1].time = 0.0
+
+
+@inner
+def _fitting_second_m(flight: Flight, count: int, tick: Tick) -> float:
+    """To a second place that fits all these ranges, or 0. A rival can lose by merely straying."""
+    place, ranges = flights.place(flight), tick.ranges
+    rg.aim(ranges, count, place, 0.0)
+    guess = second_place.other_than(place, ranges[:count])[0]
+    sigma_m = math.sqrt(flights.covariance(flight, UP, UP))
+    other, radius_m = fix.descend(ranges, count, guess, flight.height_m, sigma_m)
+    apart_m = distance_m(place, other)
+    fits = radius_m < math.inf or finding.fits_near(ranges, count, other, sigma_m)
+    return apart_m if fits and apart_m > _CROSSING_RADII * _radius_m(flight, 0.0) else 0.0
 
 
 @inner

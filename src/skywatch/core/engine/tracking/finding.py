@@ -39,8 +39,7 @@ def find(
             guess = moved(site, minus(site, middle), behind_m / (distance_m(site, middle) + 1.0))
         place, radius_m = fix.descend(ranges, count, guess, height_m, sigma_m)
         if radius_m == math.inf:  # it may fit all the same, too vaguely to be followed
-            rg.aim(ranges, count, place, sigma_m)
-            if not rg.fits(rg.total(ranges, count)[0], _NEAR_M * _NEAR_M):
+            if not fits_near(ranges, count, place, sigma_m):
                 continue
         elif _is_known(belief, found, place, radius_m):
             continue
@@ -57,6 +56,12 @@ def find(
     if found and count == 3 and _fits_elsewhere(belief, found, ranges, height_m, sigma_m):
         belief.flights[0].time = belief.flights[1].time = 0.0
     return found
+
+
+@inner
+def fits_near(ranges: Rows[Range], count: int, place: Point, sigma_m: float) -> bool:
+    rg.aim(ranges, count, place, sigma_m)
+    return rg.fits(rg.total(ranges, count)[0], _NEAR_M * _NEAR_M)
 
 
 @inner

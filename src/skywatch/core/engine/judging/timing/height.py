@@ -108,6 +108,7 @@ def weigh(track: Track, ranges: Rows[Range], count: int, time: float) -> float:
     clear = abs(error_m) > max(least_m, _SITE_HEIGHTS * _highest_site_m(ranges[:count]))
     clear &= -_LEAST_ERROR_M < altitude.alt_m + error_m < rg.HIGHEST_M  # else it is wrong sites
     clear &= abs(error_m) * _steepness_spread(ranges[:count]) > _BENT_M
+    clear &= count > 3  # three fit some other place just as well
     if not _is_seconded(height, ranges, count, error_m) or not clear:
         return 0.0
     height.refuted_s += min(step_s, 2.0)

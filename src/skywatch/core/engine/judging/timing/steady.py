@@ -38,6 +38,7 @@ _GROWING_CHI2, _HINTED_CHI2 = 2.5, 0.5
 _PARTED_S = 2.0  # the pair that sees it best may not have heard this message
 _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the crowd
 _SMALL_CROWD = 5  # three receivers, whose ranges always meet somewhere, are most of it
+_HALF_FORGED = 6  # receivers, if three of them forge
 _IN_ACCORD = 2  # messages
 
 
@@ -139,7 +140,7 @@ def weigh(
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)
     located = agreeing >= max(5, count - count // 8)
     misfit.note_place(track.misfit, located or window.is_shifted(track.window))
-    misfit.note_accord(track.misfit, agreeing, count)
+    misfit.note_accord(track.misfit, agreeing, count, gap_m)
     divided = _may_be_divided(track, located)
     if divided and track.misfit.sudden and track.misfit.accord < 0:
         return dragged
@@ -149,6 +150,8 @@ def weigh(
         return Reason.ONE_CLOCK.value
     if doubtful:
         return Reason.DOUBTED_SITE.value
+    backers, others = window.sides(track.window)
+    divided |= _FEW_HEARERS < backers + others <= _HALF_FORGED and not misfit.has_met(track.misfit)
     return Reason.DIVIDED_CLOCKS.value if divided else Reason.TIMING.value
 
 
@@ -182,7 +185,7 @@ def _dragged(track: Track, near: honest.Disc, time: float, grounds: int) -> int:
         return Reason.NONE.value
     clocks, to_feign = growth.witnesses(track.growth, time)
     if to_feign > 2:
-        return Reason.GROWTH.value
+        return Reason.GROWTH.value if clocks > _HALF_FORGED else Reason.GROWTH_SMALL_CROWD.value
     if track.timing_resolution_m < _SURE_M:  # by a crowd, of which few may have kept their seats
         return Reason.NONE.value
     alone = clocks == 2 and track.fingerprint.finding.witnesses <= _FEW_HEARERS
