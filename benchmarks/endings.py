@@ -61,7 +61,7 @@ def measure(scenario: Scenario, *, silence: bool) -> str:
         dispatcher.dispatch(outcome)
         watch.take(outcome, None)
         watch.look(dispatcher, now := outcome.issued, now)
-        notices += dispatcher.review(now)
+        notices += dispatcher.review(now, respites=watch.respites)
     events = [each.event for each in notices + dispatcher.end_events(now)]
     end = simulation.start + _ENDS_S
     return "; ".join(

@@ -7,7 +7,8 @@ A second event then opened for it.
 
 **Fix.** An end also needs evidence. Without it the event stays open and is `unheard`, and its NOTAM's end stays an estimate. After 30 minutes, when an unheard incident closes too, it ends with `ending: unheard`.
 
-- Of spoofing: more of its last victims were cleared than fell silent.
+- Of spoofing: more of its last victims were cleared than fell silent. That was too strict without clocks, where clearing 20 of 38 took 259 s, and four runs of four were still `unheard` after 153 s.
+  So one that was 100 km out also counts, after 60 messages that are not suspect and have three quarters of its former hearers. A new dispatcher does not know those, and waits for the clearing.
 - Of jamming: each renewal saves a quorum, of four fifths of the aircraft in its circle with a fix and half of those without. It falls by at most half in 20 minutes. The jam is calm once more than that are heard there, most with a fix.
   Both are in the alert log, so a new dispatcher goes by them. It ends 60 s later at the soonest.
 
@@ -19,7 +20,7 @@ A second event then opened for it.
 | Three aircraft with a fix in the circle | A jammer spares low ones, and those behind it. |
 | A notice when it goes unheard | Programs are promised one opening and one ending. |
 
-**Measured** by `benchmarks/endings.py --seeds 1 2`: in 20 runs of five kinds of attack, half of them with that silence for 150 s, each was one event, and ended as `recovered`.
+**Measured** by `benchmarks/endings.py --seeds 1 2`: in 28 runs of seven kinds of world, half of them with that silence for 150 s, each was one event, and ended as `recovered`.
 
 **Cost.** An attack that stops as its last aircraft land or leave earshot now stays open, and `unheard`, until others are heard there or for 30 minutes.
 Jamming that begins there meanwhile is taken for the same event, and has its mark.

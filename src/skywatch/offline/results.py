@@ -58,7 +58,7 @@ def write_results(outcomes: Iterable[Outcome], folder: Path, regions: Regions | 
                     deliveries += dispatcher.dispatch(outcome, routes)
                     watch.take(outcome, routes)
                     deliveries += watch.look(dispatcher, now := outcome.issued, now)[1]
-                    notices += dispatcher.review(now)
+                    notices += dispatcher.review(now, respites=watch.respites)
                     totals.no_fix.update(outcome.no_fix["aircraft"].tolist())
                     totals.incidents += sum(each.state == "opened" for each in outcome.incidents)
                 if points := track_table(*group):

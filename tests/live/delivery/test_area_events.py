@@ -3,9 +3,11 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.base.packing import pack, unpack
+from skywatch.core.engine.outcome import Verdict
 from skywatch.formats.alerts import event_table
 from skywatch.formats.steps import Position, Step
 from skywatch.live.delivery.dispatch import Dispatcher
+from skywatch.live.delivery.respites import Respites
 from skywatch.live.delivery.steps import advance
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, outcome, verdict
 from tests.live.delivery.test_dispatch import REGIONS
@@ -18,13 +20,15 @@ class Run:
 
     def __init__(self):
         self.state, self.rebuilt, self.notices = Dispatcher(), Dispatcher(), []
+        self.respites = Respites()
 
     def at(self, second, *changes, verdicts=(), behind_s=0.0):
         now = BEGAN + second
         told = [replace(each, issued=float(now), time=now - 0.5) for each in changes]
         decided = outcome(verdicts, told, issued=now)
         deliveries = self.state.dispatch(decided, REGIONS.route(decided))
-        notices = self.state.review(now, behind_s)
+        self.respites.take(decided)
+        notices = self.state.review(now, behind_s, respites=self.respites)
         step = Step(now, Position(0, []), deliveries, {}, None, notices)
         advance(self.rebuilt, unpack("test/1", pack("test/1", step), Step))
         assert self.rebuilt == self.state
@@ -255,3 +259,17 @@ def test_an_event_is_not_renewed_as_its_incidents_are():
     run.at(20, replace(second, confidence="unconfirmed", renewed=BEGAN + 20.0))
     run.at(30, replace(third, confidence="unconfirmed", renewed=BEGAN + 30.0))
     assert [event.renewed for event in run.state.areas.events.values()] == [None]
+
+
+@pytest.mark.parametrize(
+    ("km", "witnesses", "ends"), [(500, 8, True), (500, 3, False), (5, 8, False)]
+)
+def test_a_far_spoof_that_its_hearers_no_longer_find_is_over_uncleared(km, witnesses, ends):
+    run, rows = Run(), [verdict(n, WEST, began=BEGAN) for n in (1, 2, 3)]
+    for row in rows:
+        row["witnesses"] = 9
+    run.at(0, *(replace(each, largest_offset_km=km) for each in ring(3, "opened")), verdicts=rows)
+    for row in rows:
+        row["verdict"], row["witnesses"] = Verdict.INSUFFICIENT_COVERAGE, witnesses
+    run.at(40, verdicts=rows * 80)
+    assert run.at(91) == [("ended", {"west": 2})] * ends

@@ -7,7 +7,7 @@ merges into another first.
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from typing import Any
 
 import msgspec
@@ -55,28 +55,31 @@ class Event(msgspec.Struct):
         """Leaving out the incidents that have closed."""
         return max([self.jam.until if self.jam else -math.inf, *self.open.values()])
 
-    @property
-    def has_recovered(self) -> bool:
-        """Whether its area has been heard with no jamming, and its last victims with no spoof."""
+    def has_recovered(self, freed: Container[str] = ()) -> bool:
+        """Whether its area has been heard with no jamming, and its last victims with no spoof.
+
+        That is so of the `freed` incidents, though they are open.
+        """
         if self.jam and not self.jam.calm:
             return False
         if self.jam and self.jam.calm and self.jam.calm > self.spoofed_until:
             return True
-        fates = [*self.closings, *((time, False) for time in self.open.values())]
+        fates = [*self.closings, *((time, name in freed) for name, time in self.open.items())]
         cleared = sum(ok and time > self.spoofed_until - QUIET_S for time, ok in fates)
         silent = sum(not ok and time > self.spoofed_until - _CROSSING_S for time, ok in fates)
         return cleared > silent or not silent
 
-    def is_over(self, judged: float) -> bool:
+    def is_over(self, judged: float, freed: Container[str]) -> bool:
         calm = self.jam and self.jam.calm
         if self.last_seen >= judged - QUIET_S or (calm and calm >= judged - _CALM_S):
             return False
-        return self.has_recovered or max(self.last_seen, self.spoofed_until) < judged - UNHEARD_S
+        is_given_up = max(self.last_seen, self.spoofed_until) < judged - UNHEARD_S
+        return is_given_up or self.has_recovered(freed)
 
     def is_unheard(self, now: float) -> bool:
         is_jamming = self.jam and self.jam.until > now - JAM_UNHEARD_S
         is_spoofing = max(self.open.values(), default=-math.inf) > now - QUIET_S
-        return not (is_jamming or is_spoofing or self.merged_into or self.has_recovered)
+        return not (is_jamming or is_spoofing or self.merged_into or self.has_recovered())
 
     @property
     def renewed(self) -> float | None:
@@ -114,7 +117,12 @@ class AreaEvents(msgspec.Struct):
         return after
 
     def review(
-        self, through: float, judged: float, newest: float, stories: Callable[[], Iterable[Story]]
+        self,
+        through: float,
+        judged: float,
+        newest: float,
+        stories: Callable[[], Iterable[Story]],
+        freed: Container[str] = (),
     ) -> list[Notice]:
         """Ticks issued up to `through` are in, which have judged messages sent up to `judged`.
 
@@ -125,7 +133,7 @@ class AreaEvents(msgspec.Struct):
         for name, event in sorted(self.events.items(), key=lambda each: not each[1].merged_into):
             if event.ended:
                 continue
-            over = bool(event.merged_into) or event.is_over(judged)
+            over = bool(event.merged_into) or event.is_over(judged, freed)
             # A backlog can take an event from its forming to its end in less than the wait.
             now = newest if event.jam else through
             due = not event.merged_into if over else now >= event.settled
@@ -136,7 +144,7 @@ class AreaEvents(msgspec.Struct):
             if over:
                 ended = replace(self.describe(name, stories(), now), state="ended")
                 if not event.merged_into:
-                    heard = event.has_recovered
+                    heard = event.has_recovered(freed)
                     ended = replace(
                         ended, unheard=not heard, ending="recovered" if heard else "unheard"
                     )

@@ -20,6 +20,7 @@ from skywatch.formats.routes import Routes
 from skywatch.live.delivery.area_events import AreaEvents
 from skywatch.live.delivery.audiences import audiences_of
 from skywatch.live.delivery.gaps import Gaps
+from skywatch.live.delivery.respites import FAR_KM, Respites
 from skywatch.live.delivery.stories import Story
 
 REMEMBER_CLOSED_S = 600.0
@@ -56,12 +57,24 @@ class Dispatcher(msgspec.Struct):
                 deliveries += [self._send(alert, joined, repeat=True) for alert in missed]
         return deliveries
 
-    def review(self, through: float, behind_s: float = 0.0, newest: float = 0.0) -> list[Notice]:
+    def review(
+        self,
+        through: float,
+        behind_s: float = 0.0,
+        newest: float = 0.0,
+        respites: Respites | None = None,
+    ) -> list[Notice]:
         """The notices that are due, now that every shard has been dispatched up to this time.
 
         The slowest shard's watermark was then `behind_s` earlier. The quickest is at `newest`.
         """
-        return self.areas.review(through, through - behind_s, max(newest, through), self.incidents)
+        freed = {
+            name
+            for name in (respites.incidents(through) & self.open.keys() if respites else ())
+            if (self.open[name].latest.largest_offset_km or 0.0) >= FAR_KM
+        }
+        judged, newest = through - behind_s, max(newest, through)
+        return self.areas.review(through, judged, newest, self.incidents, freed)
 
     def end_events(self, now: float) -> list[Notice]:
         """For the end of a recording, so that each event's last notice tells the whole of it."""

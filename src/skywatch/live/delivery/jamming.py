@@ -13,12 +13,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from skywatch.base.jit import Array
+from skywatch.core.engine.outcome import Outcome
 from skywatch.formats.alerts import Delivery, Jam
+from skywatch.formats.routes import Routes
 from skywatch.live.delivery.area_events import REMEMBER_ENDED_S, AreaEvents, Event
 from skywatch.live.delivery.areas import BURST_S, NEAR_KM, QUIET_S, REACH_KM
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.fixes import FEWEST, Fixes, Scene
 from skywatch.live.delivery.recovery import RECOUNTED_S, Area
+from skywatch.live.delivery.respites import Respites
 from skywatch.live.delivery.stories import circle, heard, length, points
 
 OPENING_CHANCE: Final = 1e-5
@@ -36,6 +39,11 @@ class JamWatch(Fixes):
         super().__init__()
         self._looked = -math.inf
         self._tried: dict[str, float] = {}  # when each aircraft in no event was last tested
+        self.respites = Respites()
+
+    def take(self, outcome: Outcome, routes: Routes | None) -> None:
+        super().take(outcome, routes)
+        self.respites.take(outcome)
 
     def look(
         self, state: Dispatcher, now: float, judged: float

@@ -138,7 +138,8 @@ class Tenure:
             self._jams += jams
             self._deliver(moved)
         if (through := min(self._reached)) and (excerpt.parts or int(through) > int(before)):
-            self._notices += self._state.review(through, through - min(self._judged), self.issued)
+            behind_s, respites = through - min(self._judged), self._watch.respites
+            self._notices += self._state.review(through, behind_s, self.issued, respites)
         if self._unsaved or self._notices or self._jams:
             self._news.set()
 
