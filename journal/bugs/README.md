@@ -18,6 +18,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
+- [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
@@ -386,6 +387,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [stall-ends-area-event](stall-ends-area-event.md): A stall ended an area event whose attack went on
 - [stall-hides-area-event](stall-hides-area-event.md): An attack inside a stall was never posted as an area event
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`
+- [status-says-on-time](status-says-on-time.md): A cut from a few feeders, or a long one, showed in no status
 - [stepped-clock-cuts-machine-off](stepped-clock-cuts-machine-off.md): A clock stepped back to before `init` cut its machine off
 - [stop-kills-draining-ingest](stop-kills-draining-ingest.md): An orderly stop killed an ingest node that was still reading
 - [stopped-track-looks-current](stopped-track-looks-current.md): A jammed aircraft's last tracked place was drawn as current

@@ -58,7 +58,7 @@ def test_it_waits_until_the_last_feeder_has_resent_or_hung_up():
     assert node.run(10, node.feeders[3:]) == 0
 
 
-@pytest.mark.parametrize(("cut_s", "wait_s"), [(1, 0), (20, 60), (600, 120)])
+@pytest.mark.parametrize(("cut_s", "wait_s"), [(1, 0), (20, 60.6), (600, 120)])
 def test_a_feeder_that_never_resends_is_given_up(cut_s, wait_s):
     node = Node()
     node.run(cut_s, cut=True)
@@ -103,7 +103,7 @@ def test_after_a_whole_machine_was_paused_it_waits_for_the_first_resend(answered
     assert node.run(45) == 45
 
 
-@pytest.mark.parametrize("feeders", [7, 400])
+@pytest.mark.parametrize("feeders", [1, 2, 4, 7, 400])
 def test_a_cut_from_the_feeders_alone_shows_within_3_s_and_until_they_have_resent(feeders):
     node = Node(feeders)
     assert node.run(20, cut=True, from_peers=False) >= 17
@@ -121,11 +121,13 @@ def test_feeders_that_all_fall_idle_or_die_a_few_at_a_time_are_not_taken_for_a_c
         assert node.run(5, node.feeders[dead:]) == 0
 
 
-def test_feeders_that_all_die_at_once_are_given_up():
+def test_feeders_that_all_fall_silent_at_once_are_given_up_only_when_another_gets_through():
     node = Node(40)
     for feeder in node.feeders:
         feeder.is_dead = True
-    assert 100 < node.run(600) < 130
+    assert node.run(600) > 597
+    node.feeders.append(Feeder(node))
+    assert node.run(60, node.feeders[-1:]) < 10
 
 
 def test_after_a_congestion_it_waits_for_the_feeders_that_have_yet_to_get_through():

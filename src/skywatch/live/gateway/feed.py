@@ -17,6 +17,7 @@ from skywatch.formats.steps import Position
 from skywatch.live.delivery.excerpts import DELAYED_S, UNKNOWN, Part, Query, Watermark
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.stages import DELIVERY
+from skywatch.live.gateway.absentees import Absentees
 from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.limits import limited
@@ -80,6 +81,7 @@ class Ring:
 class Feed:
     def __init__(self, node: Node) -> None:
         self._node, self.now = node, node.now
+        self.absentees = Absentees(node)
         self.following: dict[Place, str] = {}  # each open verdict stream's place and operator
         self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
         self._backlogs: dict[str, Backlog] = {}

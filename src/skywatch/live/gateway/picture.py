@@ -75,7 +75,8 @@ async def traffic(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     own, feed = await gateway.operator(request), gateway.feed
     async with gateway.patience():
-        head = {"time": feed.now(), "delayed": feed.delayed(), "partial": feed.partial()}
+        partial = feed.partial() or feed.absentees.may_hold_input()
+        head = {"time": feed.now(), "delayed": feed.delayed(), "partial": partial}
         outcomes = await feed.recent(own.id, STANDS_S)
     verdicts = await asyncio.to_thread(_latest, outcomes, head["time"] - STANDS_S)
     listed = await asyncio.to_thread(_without_fix, outcomes, head["time"] - no_fix.STANDS_S)

@@ -195,7 +195,7 @@ class VerdictStream:
         self._status_due, self._since_status = now + _STATUS_S, 0
         status = {
             "delayed": self._delayed,
-            "partial": sent.partial,
+            "partial": sent.partial or feed.absentees.may_hold_input(),
             "lag_s": round(max(lag_s, 0.0), 3),
             "stalled": in_doubt or feed.is_better_elsewhere(),
             "time": round(now, 3),

@@ -10,8 +10,8 @@ from typing import Final
 
 from skywatch.live.ingest.connections import PROBE_S, Connection
 
-LONGEST_CUT_S: Final = 120.0
-"""Feeders that have answered nothing for longer may all be dead."""
+DEAD_AFTER_S: Final = 120.0
+"""Feeders that have answered nothing for longer are taken for dead, if any other is heard."""
 
 _MOST, _FEWEST = 15, 3  # lookouts; and that must be unheard, since one or two may just have died
 _PROBE_S = 1
@@ -28,9 +28,10 @@ class Lookouts:
         self._posted = {each for each in self._posted if not (each.closed or each.sent_away)}
         waits_s = {each: each.unheard_s for each in self._posted}
         unheard = {each: s for each, s in waits_s.items() if s > _UNHEARD_S}
-        is_cut = len(unheard) >= _FEWEST and 2 * len(unheard) > len(self._posted)
-        if is_cut and (cut_s := min(unheard.values())) < LONGEST_CUT_S:
-            return cut_s
+        if 2 * len(unheard) > len(self._posted):
+            cut_s = min(unheard.values())
+            if (len(unheard) >= _FEWEST and cut_s < DEAD_AFTER_S) or self._none_heard_for(cut_s):
+                return cut_s
         for each, wait_s in waits_s.items():
             if wait_s > _UNHEARD_S + _PROBE_S:  # by when the rest would be unheard too
                 self._posted.remove(each)
@@ -41,10 +42,13 @@ class Lookouts:
             self._post()
         return 0.0
 
+    def _none_heard_for(self, cut_s: float) -> bool:
+        return all(each.unheard_s > cut_s - _PROBE_S for each in self._feeders if not each.closed)
+
     def _post(self) -> None:
-        """Under half of them, since `Resends` goes by when most were last probed."""
+        """Under half of a crowd, since `Resends` goes by when most were last probed."""
         feeders = [each for each in self._feeders if not each.sent_away]
-        vacant = min(_MOST, (len(feeders) - 1) // 2) - len(self._posted)
+        vacant = min(_MOST, max((len(feeders) - 1) // 2, _FEWEST)) - len(self._posted)
         drawn = random.sample(feeders, min(_MOST, len(feeders))) if vacant > 0 else []
         heard = [each for each in drawn if each not in self._posted and each.unheard_s < _PROBE_S]
         self._posted.update(heard[:vacant])
