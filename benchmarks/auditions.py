@@ -39,7 +39,7 @@ def main(seeds: list[int]) -> None:
             pass
         recent = pipeline._calibrator.auditions.recent(START + SECONDS)
         for row, slip in zip(rows, slips, strict=True):
-            finding, site = hear(recent, row, model.sites.places[row])
+            finding, site, _ = hear(recent, row, model.sites.places[row])
             findings[float(slip)][finding.value] += 1
             if site:
                 east = (site.lon - truth["lon"][row]) * np.cos(np.radians(site.lat))

@@ -344,6 +344,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [rounded-sites](rounded-sites.md): Sites rounded to two decimals opened incidents on honest aircraft
 - [row-number-names-operator](row-number-names-operator.md): A region with no `id` property took its row's number
 - [sampled-verdicts-unreceived](sampled-verdicts-unreceived.md): A test found 278 of 1,000 replayed verdicts unreceived
+- [saved-site-says-not-connected](saved-site-says-not-connected.md): Saving a site said that the receiver was not connected
 - [scrape-token-in-log](scrape-token-in-log.md): A scrape token with a Windows line ending was written to the supervisor's log
 - [search-says-none](search-says-none.md): Search said "none" when it could not know
 - [second-finish-empties-segment](second-finish-empties-segment.md): A second attempt to finish a segment replaced it with an empty one
@@ -453,5 +454,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [whole-second-times-hide-jumps](whole-second-times-hide-jumps.md): With no counters, times in whole seconds hid jumps
 - [wide-box-inside-out](wide-box-inside-out.md): A box from -120° to 120° was read as the Pacific
 - [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
+- [wrong-height-nothing-to-fix](wrong-height-nothing-to-fix.md): A height that was kilometres out got "There is nothing to fix"
 - [wrong-heights-convict](wrong-heights-convict.md): In a high city, receivers listed at the wrong height opened incidents on honest aircraft
 - [wrong-site-on-a-chain](wrong-site-on-a-chain.md): On a chain of receivers, one site that is 3 km or more out can open an incident

@@ -14,6 +14,22 @@ pytestmark = pytest.mark.skipif(not shutil.which("nginx"), reason="nginx is not 
 
 
 @contextlib.asynccontextmanager
+async def nginx(folder, servers):
+    kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
+    paths = "".join(f"{kind}_temp_path {kind};" for kind in kinds)
+    (folder / "conf").write_text(
+        "daemon off; master_process off; pid pid; events {}"
+        f" http {{ access_log off; {paths} {servers} }}"
+    )
+    with subprocess.Popen(["nginx", "-p", folder, "-c", "conf", "-e", "stderr"]) as process:
+        try:
+            await until(lambda: (folder / "pid").exists())
+            yield
+        finally:
+            process.kill()
+
+
+@contextlib.asynccontextmanager
 async def troubles_behind_two_hops(folder, outer="", inner=""):
     """What a client says of a quiet alert stream."""
     async with Rig.running() as rig:
@@ -23,22 +39,10 @@ async def troubles_behind_two_hops(folder, outer="", inner=""):
             f" location / {{ proxy_pass http://127.0.0.1:{onward}; {setting} }} }}"
             for port, onward, setting in zip(ports, ports[1:], (outer, inner), strict=False)
         )
-        kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
-        paths = "".join(f"{kind}_temp_path {kind};" for kind in kinds)
-        (folder / "conf").write_text(
-            "daemon off; master_process off; pid pid; events {}"
-            f" http {{ access_log off; {paths} {hops} }}"
-        )
-        with subprocess.Popen(["nginx", "-p", folder, "-c", "conf", "-e", "stderr"]) as nginx:
-            try:
-                await until(lambda: (folder / "pid").exists())
-                client = Client(
-                    [f"http://127.0.0.1:{ports[0]}"], "west", on_trouble=troubles.append
-                )
-                rig.create_task(anext(client.alerts()))
-                yield troubles
-            finally:
-                nginx.kill()
+        async with nginx(folder, hops):
+            client = Client([f"http://127.0.0.1:{ports[0]}"], "west", on_trouble=troubles.append)
+            rig.create_task(anext(client.alerts()))
+            yield troubles
 
 
 async def test_a_stream_that_is_held_back_is_never_called_live_and_the_cause_is_named(tmp_path):

@@ -1,6 +1,7 @@
 """Newcomers on probation: what they cannot do, and how they are checked."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from skywatch.core.learning.figures import Recollection
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RadioState
 from skywatch.core.model.sites import make_sites
+from skywatch.live.learning.volunteers import Desk
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Spoof
 from skywatch.testbed.simulator.simulation import START, Simulation
@@ -101,6 +103,20 @@ def test_they_take_no_seat_and_no_say_from_a_neighbour():
     assert crowd_of(crowded).masts["say"][0] == 1
 
 
+def test_a_height_in_feet_is_told_on_probation_and_after_it():
+    simulation = Simulation(replace(WORLD, attacks=(), aircraft=150, duration_s=150))
+    ids, lat, lon, alt_m = simulation.listed
+    newcomers, is_wrong = np.arange(0, len(ids), 3), np.arange(len(ids)) % 4 == 0
+    pipeline = Pipeline(model_of((ids, lat, lon, alt_m + 3000 * is_wrong), newcomers))
+    judged(pipeline, (second.frames for second in simulation))
+    node = SimpleNamespace(now=lambda: START + 150)
+    desk = Desk(node, pipeline._calibrator.auditions, lambda: pipeline.model)
+    heights_m = np.array([desk._dossier(row).height_m for row in range(len(ids))], float)
+    told = np.flatnonzero(np.isfinite(heights_m))
+    assert is_wrong[told].all() and set(np.isin(told, newcomers)) == {True, False}
+    assert heights_m[told] == pytest.approx(np.take(alt_m, told), abs=1500)
+
+
 def test_a_mistyped_site_is_found_and_a_right_one_agrees_and_then_counts(world, usual):
     (ids, lat, lon, alt_m), seconds = world
     heard = np.bincount(join(seconds)["receiver"]) * (usual[2].clocks["island"] > 0)
@@ -121,7 +137,7 @@ def test_a_mistyped_site_is_found_and_a_right_one_agrees_and_then_counts(world, 
     judged(pipeline, chunks())
     assert findings[right].finding == Finding.AGREES
     for row in slipped, swapped:
-        finding, site = findings[row]
+        finding, site, _ = findings[row]
         assert finding == Finding.MISPLACED
         assert (site.lat, site.lon) == pytest.approx((lat[row], lon[row]), abs=0.01)
     assert (pipeline.model.clocks["island"][rows] > 0).tolist() == [True, False, False]

@@ -106,3 +106,15 @@ async def test_an_events_page_lists_only_its_own_aircraft(opened):
     await page.locator("#news a").click()
     await expect(page.locator("#event #no-fix li")).to_have_count(20)
     await expect(page.locator("#event")).not_to_contain_text("000900")
+
+
+async def test_two_jams_are_two_alarms_with_their_own_aircraft_and_marks(opened):
+    rig, page = opened
+    jam(rig, 20, centre=(42.0, 5.0))
+    jam(rig, 30, centre=(58.0, 5.0), first=0x900)
+    await page.goto("/#token=west")
+    for count, left in (20, ["Jamming: 30 aircraft"]), (30, []):
+        await page.locator("#news").get_by_role("link", name=f"{count} aircraft").click()
+        await expect(page.locator("#event #no-fix li")).to_have_count(count)
+        await page.get_by_role("button", name="Acknowledge").click()
+        await expect(page.locator("#news a")).to_have_text(left)

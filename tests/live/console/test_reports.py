@@ -37,3 +37,18 @@ async def test_the_map_of_interference_goes_by_day_and_hour(opened):
     await page.get_by_role("link", name="Earlier").click()
     await expect(panel).to_contain_text("No flight was counted")
     await expect(page.get_by_label("Day, UTC")).to_have_value("2023-11-14")
+
+
+async def test_days_part_at_midnight_utc_wherever_the_browser_is(opened):
+    rig, page = opened
+    tools = await page.context.new_cdp_session(page)
+    await tools.send("Emulation.setTimezoneOverride", {"timezoneId": "America/Anchorage"})
+    await count(rig, -60, (WEST, (40, 0)))
+    await count(rig, 0, (WEST, (10, 4)))
+    await page.goto("/#token=west&interference=2023-11-14")
+    for hour in "", "23":
+        await page.goto(f"/#interference=2023-11-14&hour={hour}")
+        await expect(page.locator("#interference")).to_contain_text("Under 2% 1 cell")
+        await page.get_by_role("link", name="Later").click()
+        await expect(page.locator("#interference")).to_contain_text("Over 10% 1 cell")
+        await expect(page.get_by_label("Day, UTC")).to_have_value("2023-11-15")

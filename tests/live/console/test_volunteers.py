@@ -1,6 +1,7 @@
 """Joining and mending a site, and what a token's role and a note show, in a real browser."""
 
 import time
+from collections import Counter
 
 from playwright.async_api import expect
 
@@ -16,7 +17,7 @@ async def test_a_volunteer_joins_mistypes_and_accepts_the_surveyed_site(opened, 
         return [NodeState("a", {row: ReceiverState("a", 0.0, None, time.time() - 600, 41.5)}, {})]
 
     async def misplaced(_bus, _row):
-        return Dossier(12, 240.0, 9, 0, None, "misplaced", (60.2, 24.9, 150.0))
+        return Dossier(12, 240.0, 9, 0, None, "misplaced", (60.2, 24.9, 150.0), 1210.0)
 
     monkeypatch.setattr(volunteers, "ask_nodes", connected)
     monkeypatch.setattr(volunteers, "ask_calibrator", misplaced)
@@ -37,11 +38,35 @@ async def test_a_volunteer_joins_mistypes_and_accepts_the_surveyed_site(opened, 
     await page.get_by_role("link", name="See whether").click()
     for words in "on probation", "do not fit", "41.5 positions", "240 km", "10 minutes":
         await expect(page.locator("#status")).to_contain_text(words)
+    await expect(page.locator("#status")).to_contain_text("height seems about 1200 m too low")
+    await page.get_by_label("Metres above").fill("1190")
     await page.get_by_role("button", name="Accept the surveyed site").click()
+    await expect(page.locator("#outcome")).to_have_text("The site is saved.")
     await expect(page.get_by_label("Latitude")).to_have_value("60.2")
     await rig.registry.refresh()
-    assert [(row.lat, row.alt_m) for row in rig.registry.receivers] == [(62, 30), (60.2, 30)]
+    assert [(row.lat, row.alt_m) for row in rig.registry.receivers] == [(62, 30), (60.2, 1190)]
     assert rig.registry.row_of(uuid) == 1
+
+
+async def test_a_feed_that_is_slow_to_follow_a_saved_site_is_not_called_absent(opened, monkeypatch):
+    async def following(_bus, row, _nodes):
+        asked[row] += 1
+        return [NodeState("a", {} if row and asked[row] < 4 else {row: ReceiverState("a")}, {})]
+
+    (rig, page), asked = opened, Counter()
+    monkeypatch.setattr(volunteers, "ask_nodes", following)
+    monkeypatch.setattr(volunteers, "_FOLLOW_S", 60)  # however slowly this runs
+    await rig.edit(joining.invite("club", "", 1, time.time() + 3600))
+    site = joining.Site(60, 24, 30)
+    await rig.registry.edit(lambda it: joining.join(it, site, "uuid", "key", "club", time.time()))
+    await page.goto("/receiver")
+    await page.locator("#uuid").fill("key")
+    await page.keyboard.press("Enter")
+    await page.get_by_label("Metres above").fill("35")
+    async with page.expect_response("**/v1/receiver") as answer:
+        await page.get_by_role("button", name="Save the site").click()
+    assert (await (await answer.value).json())["state"] == "probation"
+    await expect(page.locator("#status h2")).to_contain_text("is on probation")
 
 
 async def test_a_note_is_shown_as_text_and_a_reading_token_is_offered_no_change(opened):

@@ -21,6 +21,8 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 
 FEWEST_AIRCRAFT: Final = 6
+WRONG_HEIGHT_M: Final = 500.0
+"""Surveyed heights are good to a few hundred metres, so an owner is told of no smaller error."""
 
 _KEPT_S: Final = 60.0  # a clock's rate is steady for about this long
 _MOST_ECHOES: Final = 300  # in one fit
@@ -60,6 +62,7 @@ class Surveyed(NamedTuple):
 class Audition(NamedTuple):
     finding: Finding
     site: Surveyed | None = None  # where it seems to be, if it is misplaced and has a counter
+    height_m: float | None = None  # the same, if its listed height is refuted
 
 
 class Auditions:
@@ -115,13 +118,15 @@ def _by_timing(echoes: Array, place: np.void) -> Audition:
     line = np.column_stack([np.ones(len(echoes)), sent_m / LIGHT_M_S])
 
     def misfits_m(unknowns: Array) -> Array:
-        ranges_m = _ranges_m(echoes["claim"], unknowns[0], unknowns[1], place["alt_m"])
-        return np.asarray(late_m - ranges_m - line @ unknowns[2:])
+        """Latitude, longitude, the clock's offset and rate, and any height but the listed one."""
+        alt_m = unknowns[4] if len(unknowns) > 4 else place["alt_m"]
+        ranges_m = _ranges_m(echoes["claim"], unknowns[0], unknowns[1], alt_m)
+        return np.asarray(late_m - ranges_m - line @ unknowns[2:4])
 
-    def fit_from(lat: float, lon: float) -> tuple[Array, Array, Array]:
+    def fit_from(lat: float, lon: float, *alt_m: float) -> tuple[Array, Array, Array]:
         clock = np.linalg.lstsq(line, misfits_m(np.array([lat, lon, 0.0, 0.0])), rcond=None)[0]
         how = {"loss": "soft_l1", "f_scale": _SCATTER_M, "x_scale": "jac", "max_nfev": 40}
-        fit = least_squares(misfits_m, [lat, lon, *clock], **how)
+        fit = least_squares(misfits_m, [lat, lon, *clock, *alt_m], **how)
         return fit.x, np.abs(fit.fun), fit.jac
 
     x, y, z = echoes["claim"].mean(axis=0)
@@ -130,16 +135,24 @@ def _by_timing(echoes: Array, place: np.void) -> Audition:
     (lat, lon, *_), misfit_m, slopes = min(fits, key=lambda fit: np.median(fit[1]))
     if np.quantile(misfit_m, 0.75) > _SCATTER_M or abs(lat) > 90:
         return Audition(Finding.UNSTEADY)
+    (*_, found_m), _, free_slopes = fit_from(lat, lon, place["alt_m"])
     # An aircraft's claims err together, so each counts once.
     per_aircraft = len(echoes) / len(np.unique(echoes["aircraft"]))
     variances = np.linalg.pinv(slopes.T @ slopes).diagonal()[:2] * per_aircraft
-    sigma_m = max(1.5 * np.median(misfit_m), 100.0) * _METRES_PER_DEGREE
+    scatter_m = max(1.5 * np.median(misfit_m), 100.0)
+    sigma_m = scatter_m * _METRES_PER_DEGREE
+    # What a metre of height does to the misfits that the other unknowns could not.
+    leverage = abs(np.linalg.qr(free_slopes).R[-1, -1]) / np.sqrt(per_aircraft)
+    error_m = abs(found_m - place["alt_m"])
+    is_refuted = error_m > WRONG_HEIGHT_M and error_m * leverage > 3 * scatter_m
+    height_m = float(found_m) if is_refuted else None
     radius_m = 2.5 * sigma_m * np.sqrt(variances @ [1.0, np.cos(np.radians(lat)) ** 2])
     listed = np.array([[place[axis] for axis in "xyz"]])
     if _ranges_m(listed, lat, lon, place["alt_m"])[0] > max(_MISPLACED_M, radius_m):
         site = Surveyed(float(lat), float((lon + 180) % 360 - 180), float(radius_m))
-        return Audition(Finding.MISPLACED, site)
-    return Audition(Finding.AGREES if radius_m < 5 * _MISPLACED_M else Finding.TOO_FEW)
+        return Audition(Finding.MISPLACED, site, height_m)
+    finding = Finding.AGREES if radius_m < 5 * _MISPLACED_M else Finding.TOO_FEW
+    return Audition(finding, None, height_m)
 
 
 def _ranges_m(points: Array, lat: float, lon: float, alt_m: float) -> Array:

@@ -36,7 +36,8 @@ _REASONS = {
     ClockState.LEARNING: "Waiting for enough aircraft that other receivers also hear.",
     ClockState.CALIBRATED: "The clock agrees with the receivers around it.",
     ClockState.RELOCATED: (
-        "The clock is good, but the antenna is not where it is registered. Correct its position."
+        "The clock is good, but the antenna is not where it is registered. "
+        "Correct its position, and check its height."
     ),
     ClockState.COASTING: "Few aircraft have confirmed the clock lately, so it counts for less.",
     ClockState.JUMPED: "The clock jumped or restarted. It should be back in a few seconds.",
@@ -44,11 +45,14 @@ _REASONS = {
         "The clock keeps jumping. Check the power supply and USB cable, and feed without a relay."
     ),
     ClockState.ROUGH: (
-        "The timestamps fit no steady clock at any one place. Check the registered position, "
-        "and send one radio's own Beast output, live and unchanged."
+        "The timestamps fit no steady clock at any one place. Check the registered position "
+        "and height, and send one radio's own Beast output, live and unchanged."
     ),
     ClockState.MISTIMED: "Too many frames carry a wrong timestamp. Update the decoder.",
-    ClockState.MOVING: "The antenna seems to move. Only fixed receivers can be used.",
+    ClockState.MOVING: (
+        "The antenna seems to move. Only fixed receivers can be used. "
+        "If it is fixed, check its registered position and height."
+    ),
     ClockState.FORGED: (
         "With other receivers, it gave one aircraft timestamps that the rest contradict. "
         "Send the radio's own output, unchanged. Its clock is used again after an hour."

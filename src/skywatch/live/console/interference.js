@@ -8,6 +8,7 @@ import { colour } from "./symbols.js";
 const EVERY_MS = 20_000;
 const ANSWER_MS = 15_000;
 const HOUR_S = 3600;
+const LATEST_S = Date.parse("2100") / 1000;
 const HOURS = Array.from({ length: 24 }, (_, hour) => `${hour}`.padStart(2, "0"));
 const LEVELS = {
   low: { fill: "#1f5f55", words: "Under 2%" },
@@ -21,7 +22,7 @@ export class InterferencePage {
   constructor(app, address) {
     const asked = Date.parse(`${address.get("interference")}T00:00Z`) / 1000;
     this.app = app;
-    this.day = utc(asked >= 0 ? Math.min(asked, app.now() + 24 * HOUR_S) : app.now()).slice(0, 10);
+    this.day = utc(asked >= 0 && asked < LATEST_S ? asked : app.now()).slice(0, 10);
     this.hour = HOURS.includes(address.get("hour")) ? address.get("hour") : "";
     this.since = Date.parse(`${this.day}T${this.hour || "00"}:00Z`) / 1000;
     this.length = HOUR_S * (this.hour ? 1 : 24);

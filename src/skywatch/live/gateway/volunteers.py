@@ -45,10 +45,13 @@ _UNREACHED = (
     "It is not connected to any node that answers, but part of the cluster does not just now. "
     "Ask again in a minute."
 )
+_WRONG_HEIGHT = (
+    "Its registered height seems about {} m too {}. Give it in metres above sea level, not in feet."
+)
 _AUDITIONS = {
     "too_few": "It has lately shared too few aircraft with proven receivers to be checked.",
     "agrees": "What it hears agrees with proven receivers.",
-    "misplaced": "The aircraft that it hears do not fit its registered site. Correct its position.",
+    "misplaced": "The aircraft that it hears do not fit its site. Check its position and height.",
     "unsteady": ClockState.ROUGH.reason,
 }
 
@@ -97,6 +100,10 @@ async def receiver(request: web.Request) -> web.Response:
     status = describe(link, radio, clock, all_answered=len(answers) >= nodes)
     if status["state"] == "probation" and dossier.finding in ("misplaced", "unsteady"):
         status["fix"] = status["why"] = _AUDITIONS[dossier.finding]
+    if dossier.height_m is not None:
+        error_m = round((own.alt_m - dossier.height_m) / 100) * 100
+        height = _WRONG_HEIGHT.format(abs(error_m), "high" if error_m > 0 else "low")
+        status["fix"] = status["why"] = " ".join(filter(None, [status["fix"], height]))
     links = [each.receivers[row] for each in answers if row in each.receivers]
     status["figures"] = _figures(links, dossier, gateway.node.now())
     status["probation"] = _probation(registry, own.id, dossier)

@@ -14,7 +14,8 @@ from skywatch.base.jit import Array
 from skywatch.cluster import joining
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change, Registry
-from skywatch.core.learning.auditions import Auditions, Finding, hear
+from skywatch.core.engine.judging.timing.ranges import altitude_m
+from skywatch.core.learning.auditions import WRONG_HEIGHT_M, Auditions, Finding, hear
 from skywatch.core.learning.figures import Recollection
 from skywatch.core.model.clocks import ClockState
 from skywatch.core.model.model import Model
@@ -68,13 +69,16 @@ class Desk:
         figures, clock = self.recollection.of(row, model), model.clocks[row]
         if row in self._auditions.rows:
             recent = self._auditions.recent(self._node.now())
-            finding, site = hear(recent, row, model.sites.places[row])
-            return Dossier(*figures, finding, site)
+            return Dossier(*figures, *hear(recent, row, model.sites.places[row]))
+        point = float(clock["x"]), float(clock["y"]), float(clock["z"])
+        listed_m = model.sites.places["alt_m"][row]
+        is_refuted = clock["island"] and abs(altitude_m(point) - listed_m) > WRONG_HEIGHT_M
+        height_m = altitude_m(point) if is_refuted else None
         if clock["state"] != ClockState.RELOCATED:
-            return Dossier(*figures)
-        lat, lon = to_lat_lon((float(clock["x"]), float(clock["y"]), float(clock["z"])))
+            return Dossier(*figures, height_m=height_m)
+        lat, lon = to_lat_lon(point)
         radius_m = 2.5 * math.sqrt(clock["site_m2"][0] + clock["site_m2"][2])
-        return Dossier(*figures, None, (lat, lon, radius_m))
+        return Dossier(*figures, None, (lat, lon, radius_m), height_m)
 
     def _hear_some(self) -> None:
         recent, places = self._auditions.recent(self._node.now()), self._model().sites.places
