@@ -78,7 +78,7 @@ With 63-bit keys, most runs stopped matching. Numba tells the compiler that sign
 - Feeds with no counter are still recorded twice. Equal runs of theirs may be two sendings.
 - A frame that either connection lacks spoils its whole run. In the simulation, losing 0.5% on each left about 7% more recorded twice.
 - A steady delay on the path is invisible, and adds to the wait when the first node fails.
-- A node that dies just after a commit may have sent its receipts and not its slices. In a large cluster, scorers then read that entry from the log about 6 s later. We have not seen it.
+- A node that dies just after a commit may have sent its receipts and not its slices. In a large cluster, scorers then read that entry from the log [about 6 s later](bugs/receipts-before-slices.md).
 - A waiting copy is only in memory. It is lost if the first node never recorded it, and the second crashes within that wait too.
 
 ## An outage of all storage is no faster

@@ -152,6 +152,32 @@ def test_ten_minutes_are_read_only_for_a_reception_with_no_verdict_of_its_time(
     assert np.concatenate([*recording.frames()])["id"].tolist() == ids and len(asked) == reads
 
 
+SPARE = pytest.mark.xfail(reason="short-export-misses-named-id", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    "verdicts",
+    [[(400, 420, [1])], pytest.param([(400, 401, [9]), (420, 421, [1])], marks=SPARE)],
+    ids=["judged late", "judged again"],
+)
+def test_a_short_export_has_the_id_that_a_verdict_names(monkeypatch, tmp_path, verdicts):
+    rows = np.zeros(2, RECEPTION)
+    rows["id"], rows["server_time"], rows["connection"] = [0, 1], [400, 420], [1, 2]
+    rows["flags"], rows["clock"] = CLOCKED, 7
+    columns = "frame", "time", "issued", "receptions"
+    table = pa.Table.from_pylist(
+        [dict(zip(columns, ("00" * 14, *v), strict=True)) for v in verdicts]
+    )
+
+    async def traffic(_history, _extent, period, _aircraft, **_):
+        yield heard.of(rows, table, (), period)
+
+    monkeypatch.setattr(export, "traffic", traffic)
+    recording = Recording(tmp_path, 2, "a", selection := Selection(Period(399, 401)))
+    asyncio.run(export.gather(None, None, selection, recording, False))
+    assert np.concatenate([*recording.frames()])["id"].tolist() == [1]
+
+
 def alert(aircraft, state, time, area_event=None):
     name, unknown = f"{aircraft:06x}", [None] * 5
     made = Alert(f"{name}-1000", state, name, "", time, time, "", *unknown, 60.0, 25.0)

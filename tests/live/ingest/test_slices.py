@@ -163,3 +163,20 @@ def test_a_quiet_log_is_not_taken_for_a_lost_answer():
         return await read_all(world)
 
     assert simulate(scenario, 0)["whole"] == 0
+
+
+@pytest.mark.xfail(reason="receipts-before-slices", raises=TimeoutError, strict=True)
+def test_the_last_entry_of_a_writer_that_dies_comes_in_time_for_its_verdicts():
+    async def scenario(world):
+        world.has_every_log = False
+        writer = world.spawn("a", ingest)
+        await asyncio.sleep(1)
+        async with aclosing(follow_slices(world.store("b"), 3, 1, 2, SHARDS)) as entries:
+            while (await anext(entries)).number < 10:
+                pass
+            await asyncio.sleep(0.4)  # in which one more is committed
+            writer.kill()
+            async with asyncio.timeout(4):
+                assert (await anext(entries)).number == 11
+
+    simulate(scenario, 0)

@@ -27,7 +27,7 @@ NEAR_S: Final = 8.0
 NAMED: Final = np.dtype([("id", "i8"), ("head", "u4")])
 
 _JUDGED: Final = np.dtype([("time", "f8"), ("body", "u8"), ("head", "u4")])
-_NEEDED: Final = ("frame", "time", "receptions", "message")
+_NEEDED: Final = ("frame", "time", "issued", "receptions", "message")
 _MIXER: Final = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -115,7 +115,8 @@ def _of_verdicts(
     judged["time"] = verdicts["time"].to_numpy()
     named = np.empty(len(ids := pc.list_flatten(lists)), NAMED)
     named["id"], named["head"] = ids, judged["head"][pc.list_parent_indices(lists).to_numpy()]
-    return named, judged.compress(period.has(judged["time"]))
+    is_prompt = verdicts["issued"].to_numpy() < period.until  # or it may name a copy from after it
+    return named, judged.compress(period.has(judged["time"]) & is_prompt)
 
 
 def _with_others(receptions: Array, others: Iterable[Array], period: Period) -> Array:
