@@ -6,4 +6,4 @@ Found by an independent test of public certificates.
 
 **Cure.** They are worked out from the file every second.
 
-**Test.** `tests/live/gateway/test_served_certificate.py`.
+**Test.** `tests/live/gateway/test_addresses.py`.

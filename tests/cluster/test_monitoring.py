@@ -49,7 +49,8 @@ def test_probes_are_open_and_the_newest_token_can_only_scrape(fleet):
 
     assert allowed("") == "live ready"
     old, new = (fleet.running["m1"].run("tokens", "scrape").stdout.strip() for _ in range(2))
-    assert allowed(new) == "live ready health metrics"
+    assert "metrics" in allowed(new) and "metrics" not in allowed(old)
+    wait_until(lambda: allowed(new) == "live ready health metrics")  # 503 while a layout is new
     assert allowed(old) == allowed(fleet.running["m1"].token()) == "live ready"
 
 
