@@ -5,6 +5,7 @@ One file for each: how it showed, its cause, and what was tried.
 ## Open
 
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
+- [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened, and no old gaps
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
@@ -323,6 +324,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [replace-stops-live-machine](replace-stops-live-machine.md): `machines replace` with a live machine's name ended the majority
 - [replace-takes-last-scorer](replace-takes-last-scorer.md): `machines replace` of a healed machine took running nodes to one that had not started
 - [replay-waits-on-frozen-gateway](replay-waits-on-frozen-gateway.md): The client waited 135 s for a replay from a frozen gateway
+- [report-disagrees](report-disagrees.md): A report disagreed with its own rows and with its event's page
 - [reshard-has-no-limit](reshard-has-no-limit.md): `reshard` took any number
 - [restart-enrols-revoked-uuid](restart-enrols-revoked-uuid.md): A restart of `up` enrolled a revoked UUID again
 - [restart-merges-repeats](restart-merges-repeats.md): After an ingest node restarts, `export` can merge two receptions of the same bytes

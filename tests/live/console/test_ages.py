@@ -2,11 +2,15 @@
 
 import time
 
+import pytest
 from playwright.async_api import expect
 
+from skywatch.live.delivery import area_events
 from tests.live.console.browser import NOW, say, stream
 from tests.live.console.test_truth import closed
+from tests.live.delivery.outcomes import point
 from tests.live.delivery.test_area_events import ring
+from tests.live.gateway.rig import Stream
 from tests.live.gateway.test_no_fix import jam
 
 LISTING = {"aircraft": "000100", "state": "no_fix", "since": NOW - 60, "last_time": NOW - 60}
@@ -87,3 +91,34 @@ async def test_a_mixed_jam_that_has_stopped_says_when_it_was_last_seen(opened):
     await stream(page, status=[{"time": time.time() + 20, "delayed": False, "lag_s": 0.1}])
     await expect(page.locator("#news a")).to_contain_text(["32 aircraft (quiet)"])
     await expect(page.locator("article:not(.new)")).to_contain_text("Last seen 2")
+
+
+async def test_a_jam_that_is_no_longer_heard_is_never_called_over(opened, monkeypatch):
+    rig, page = opened
+    jamming = jam(rig)
+    await page.goto("/#token=west")
+    await page.locator("#news a").click()
+    jamming.cancel()
+    monkeypatch.setattr(area_events, "JAM_UNHEARD_S", 0)
+    await stream(page, status=[{"time": time.time() + 20, "delayed": False, "lag_s": 0.1}])
+    await expect(page.locator("#event")).to_contain_text("may go on: its area is no longer heard")
+    notices = await Stream.open(rig.gateways[0], "notices", 0)
+    for wait in "QUIET_S", "UNHEARD_S":
+        monkeypatch.setattr(area_events, wait, 0)
+    await notices.next("area_event", state="ended")
+    await page.reload()
+    await expect(page.locator("#news a")).to_have_text(["Jamming: 20 aircraft (unheard)"])
+    await page.get_by_role("button", name="Report").click()
+    await expect(page.locator("#report dl")).to_contain_text("It may go on")
+    await expect(page.locator("#report pre")).to_contain_text(" EST")
+
+
+@pytest.mark.xfail(reason="console-lacks-older-past", strict=True)
+async def test_a_console_that_opens_late_has_the_trails_too(opened):
+    rig, page = opened
+    for before_s in range(30, 0, -5):
+        await rig.shards[0].say(tracks=point(0x100, (53 - before_s / 50, 5), time=NOW - before_s))
+    await stop_clocks(page)
+    await show(page, 0, trail(0, 0))
+    await page.goto("/#token=west")
+    assert len(await inked(page, "1 aircraft")) > 2

@@ -52,3 +52,21 @@ async def test_days_part_at_midnight_utc_wherever_the_browser_is(opened):
         await page.get_by_role("link", name="Later").click()
         await expect(page.locator("#interference")).to_contain_text("Over 10% 1 cell")
         await expect(page.get_by_label("Day, UTC")).to_have_value("2023-11-15")
+
+
+async def test_a_report_agrees_with_its_own_rows_and_its_events_page(opened):
+    def fact(term):
+        return page.locator(f"dt:text-is('{term}') + dd").inner_text()
+
+    rig, page = opened
+    jam_and_track(rig)
+    await page.goto("/#token=west")
+    await page.locator("#news a").click()
+    await expect(page.locator("#event #no-fix li")).to_have_count(20)
+    struck = await fact("Struck")
+    await page.get_by_role("button", name="Report").click()
+    await expect(page.locator("#report tbody tr")).to_have_count(20)
+    assert await fact("Struck") == struck
+    path = f"/v1/area-events/{await fact('Event')}/report"
+    report = await (await rig.gateways[0].get(path)).json()
+    assert report["until"] >= max(flight["until"] for flight in report["flights"])
