@@ -94,6 +94,10 @@ def run(world, fault, both):
     batches = [*map(joined, zip(world.take_in(sound), fault(world, other), strict=True))]
     pipeline = Pipeline(world.model)
     outcomes = [pipeline.judge(batch, now) for batch, now in zip(batches, world.times, strict=True)]
+    return as_tables(world, batches, outcomes)
+
+
+def as_tables(world, batches, outcomes):
     db = duckdb.connect(config={"threads": 1})
     copies = table(join([batch.receptions for batch in batches]))
     given = np.repeat(world.times, [len(batch.receptions) for batch in batches])

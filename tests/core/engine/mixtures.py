@@ -1,0 +1,204 @@
+"""Worlds in which a seed mixes whatever can upset dates, identity and order, and their breaches.
+
+`python -m benchmarks.mixed_faults` runs many. A seed draws a sky and its lines. Each connection is
+a stream, as TCP is, to one of three ingest nodes, which tell each other their floors.
+"""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from skywatch.core.engine.engine import Engine
+from skywatch.core.intake.floors import FLOOR
+from skywatch.core.intake.intake import Intake
+from skywatch.core.intake.records import TICK_S, empty_batch, joined
+from skywatch.core.learning.teacher import Calibrator
+from skywatch.offline.pipeline import Pipeline
+from skywatch.testbed.simulator.scenario import SCENARIOS, Attack, Spoof
+from skywatch.testbed.simulator.simulation import START
+from tests.core.engine.failures import as_tables
+from tests.core.engine.test_promises import BREACHES
+from tests.core.engine.worlds import World, looping, repeating
+
+SKY = replace(
+    SCENARIOS["mixed"],
+    **{"receivers": 30, "aircraft": 50, "duration_s": 100, "quiet_s": 30, "other_frames": 1},
+    **{"attacks_per_minute": 8, "attack_s": 40, "twins": 0},
+)
+SECONDS = np.arange(SKY.duration_s + 10.0)
+NODES, TOLD_EVERY = 3, 15
+
+
+def _wandering(random, most_s, step_s):
+    free_s = random.uniform(0, 2 * most_s) + random.normal(0, step_s, len(SECONDS)).cumsum()
+    return np.abs(free_s % (2 * most_s) - most_s)
+
+
+def _after(random):
+    return np.maximum(SECONDS - random.uniform(15, 45), 0)
+
+
+LAGS = {
+    "none": lambda random: 0 * SECONDS,
+    "steady": lambda random: 0 * SECONDS + random.uniform(0, 10),
+    "wandering": lambda random: np.minimum(_wandering(random, 9, 0.7), _after(random)),
+    "swinging": lambda random: np.minimum(_wandering(random, 20, 2), 3 * _after(random)),
+    "stalled": lambda random: np.minimum(100 * _after(random), random.uniform(3, 30)),
+    "slipping": lambda random: _after(random) * random.uniform(0.1, 0.6),
+}
+"""One group of feeders' delay, at each second of the sky."""
+
+
+class Mixture(NamedTuple):
+    seed: int
+    lag: str
+    prompt_share: float  # of the feeders, which have no lag
+    redial_s: float  # the mean life of a connection
+    second_paths: float  # the share of feeders that have one, up to 1.4 s slower
+    clocks: str
+    claims: str
+    cut: bool  # one node's log is out of reach for a while
+    failover: bool  # of the calibrator and of the scorer
+
+
+def draw(seed):
+    random = np.random.default_rng([seed, 41])
+
+    def one_of(*choices):
+        return choices[random.integers(len(choices))]
+
+    return Mixture(
+        seed,
+        lag=one_of("none", *LAGS),
+        prompt_share=one_of(0.0, 0.3, 0.7),
+        redial_s=one_of(np.inf, 20.0),
+        second_paths=one_of(0.0, 0.5),
+        clocks=one_of("sound", "sound", "sound", "stepping", "some missing", "missing"),
+        claims=one_of("moving", "moving", "frozen", "looping"),
+        cut=one_of(False, False, True),
+        failover=one_of(False, True),
+    )
+
+
+def world_of(mixture):
+    sky = replace(SKY, seed=mixture.seed, world_seed=mixture.seed)
+    if mixture.clocks == "stepping":
+        sky = replace(sky, faults_per_hour=60)
+    if mixture.claims == "frozen":
+        sky = replace(sky, slow_fixes=0.3, attacks=(Attack(Spoof.FROZEN),))
+    world = World(sky)
+    if mixture.claims == "looping":
+        honest = world.messages["body"].copy()
+        repeating(world, looping).messages["error_m"][world.messages["body"] != honest] = np.inf
+    every = {"missing": 1, "some missing": 3}.get(mixture.clocks)
+    if every:
+        world.frames["clock"][world.frames["receiver"] % every == 0] = 0
+    return world
+
+
+def lines(world, mixture):
+    """The frames as they arrive, with the number and the node of each one's connection."""
+    random, parts = np.random.default_rng([mixture.seed, 42]), []
+    groups = [LAGS[mixture.lag](random) for _ in range(4)]
+    for receiver in np.unique(world.frames["receiver"]):
+        delays_s = groups[receiver % len(groups)] * (random.random() >= mixture.prompt_share)
+        frames = world.frames[world.frames["receiver"] == receiver]
+        arrivals = START + np.maximum.accumulate(SECONDS + delays_s)
+        frames["server_time"] = np.interp(frames["server_time"] - START, SECONDS, arrivals)
+        for path in range(1 + (random.random() < mixture.second_paths)):
+            own = frames.copy()
+            own["server_time"] += path * random.uniform(0, 1.4)
+            own["id"] += path * len(world.frames)
+            own["receiver"] += path * SKY.receivers
+            dials = START + random.exponential(mixture.redial_s, 40).cumsum()
+            number = dials.searchsorted(own["server_time"])
+            parts.append((own, 1 + 2 * number + path, random.integers(NODES, size=41)[number]))
+    frames, numbers, nodes = map(np.concatenate, zip(*parts, strict=True))
+    order = np.argsort(frames["server_time"], kind="stable")
+    return frames[order], numbers[order], nodes[order]
+
+
+def logs(times, frames, numbers, nodes):
+    """Each tick's batch from each node. A connection has a feed of its own, or an ended one's."""
+    intakes, floors = [Intake() for _ in range(NODES)], np.zeros(SKY.receivers, FLOOR)
+    feeds = np.arange(4 * SKY.receivers)
+    held, at = np.zeros((NODES, len(feeds)), int), np.full(len(feeds), -1)
+    frames["receiver"] += 2 * SKY.receivers * ((numbers - 1) // 2 % 2)
+    parts = np.split(np.arange(len(frames)), frames["server_time"].searchsorted(times, "right"))
+    for tick, (now, rows) in enumerate(zip(times, parts, strict=False)):
+        batches = []
+        for node, intake in enumerate(intakes):
+            own = rows[nodes[rows] == node]
+            for row in own[held[node, frames["receiver"][own]] != numbers[own]]:
+                feed = int(frames["receiver"][row])
+                if held[node, feed] != numbers[row]:
+                    held[node, feed], at[feed] = numbers[row], node
+                    intake.reconnected(feed, frames["server_time"][row])
+                    intake.recall(feed, floors[feed % SKY.receivers])
+            batches.append(batch := intake.take(frames[own], now))
+            batch.receptions["connection"] = held[node, batch.receptions["receiver"]]
+            for records in batch:
+                records["receiver"] %= SKY.receivers
+            due = feeds[(at == node) & (feeds % TOLD_EVERY * 10 == tick % (10 * TOLD_EVERY))]
+            for feed, floor in zip(due, intake.floors(due), strict=True):
+                if floor["seen"] > floors["seen"][feed % SKY.receivers]:
+                    floors[feed % SKY.receivers] = floor
+        yield batches
+
+
+def batches_of(world, mixture):
+    frames, numbers, nodes = lines(world, mixture)
+    ticks = (frames["server_time"][-1] + 12 - START) / TICK_S
+    world.times = (START + TICK_S * np.arange(1, ticks)).round(3)
+    by_node = [list(log) for log in zip(*logs(world.times, frames, numbers, nodes), strict=True)]
+    if mixture.cut:
+        first, last, log = 500, 700, by_node[0]
+        held, log[first:last] = log[first:last], [empty_batch()] * (last - first)
+        for tick, start in enumerate(range(0, len(held), 20), last):
+            log[tick] = joined([log[tick], *held[start : start + 20]])
+    return [*map(joined, zip(*by_node, strict=True))]
+
+
+class FailingOver(Pipeline):
+    """It takes no second looks, which change no verdict."""
+
+    def __init__(self, model):
+        super().__init__(model)
+        self._engine = Engine()
+
+    def fail_over(self, now):
+        self._engine = Engine.restore([self._engine.snapshot()])
+        self._calibrator = Calibrator(self.model)
+        self._calibrator.resume(now, now)
+
+
+def run(mixture):
+    world = world_of(mixture)
+    batches, pipeline, outcomes = batches_of(world, mixture), FailingOver(world.model), []
+    for tick, (batch, now) in enumerate(zip(batches, world.times, strict=True)):
+        if mixture.failover and tick == 600:
+            pipeline.fail_over(now)
+        outcomes.append(pipeline.judge(batch, now))
+    return as_tables(world, batches, outcomes)
+
+
+WRONG = {
+    "short": BREACHES["no verdict"],
+    "twice": "from counts where sent = 1 and judged > 1",
+    "spare repeat": "from counts where sent > 1 and judged > if(counterless, copies, sent)",
+    "order": "select distinct a from ({}\n) t(a, b)".format(
+        BREACHES["after a message that was both sent and seen later"]
+    ),
+    "after_seq": f"select distinct id from ({BREACHES['a wrong after_seq']})",
+    "misdated": """
+        from paired p asof join (
+            select seen, min(seen - sent) over (order by seen) as least_s from paired
+            where seen > sent
+        ) l on p.issued >= l.seen
+        where clocked and time not between sent - 1 and sent + least_s + 1""",
+    "false alert": """
+        select aircraft from alerts
+        except select printf('%06x', head & 16777215) from sent_rows where error_m > 300""",
+}
+"""`misdated` allows for the delay that every copy so far has had, which nothing can show."""
