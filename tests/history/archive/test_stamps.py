@@ -168,6 +168,51 @@ def test_a_connection_that_leaves_frames_out_doubles_no_flying_aircraft():
     assert len(once(rows, np.zeros(0, np.int64))) == len(full)
 
 
+def flying():
+    rows = heard(np.random.default_rng(0), 0, 40, 0.5)
+    return rows[rows["head"] % 4 == 3]
+
+
+@pytest.mark.parametrize("paused_until", [60, 25])
+def test_nor_does_it_while_the_other_connections_node_is_paused(paused_until):
+    full = flying()
+    reduced = full[np.arange(len(full)) % 30 > 0]
+    reduced["connection"], paused = 1, full[full["server_time"] < paused_until]
+    held = (paused["server_time"] > 15) & (paused["server_time"] < 25)
+    paused["server_time"][held], paused["flags"][held] = 25, BACKLOG
+    rows = np.concatenate([stamped(paused), stamped(reduced)])
+    rows["id"] = range(len(rows))
+    assert (
+        np.unique(once(rows, np.zeros(0, np.int64))[["head", "body"]], return_counts=True)[1].max()
+        == 1
+    )
+
+
+def test_a_slower_connection_that_takes_over_is_not_doubled_when_ids_go_by_shard():
+    full = flying()
+    old, new = full[full["server_time"] < 27], full[full["server_time"] > 20]
+    new["connection"], new["server_time"] = 1, new["server_time"] + 6.1
+    rows = np.concatenate([stamped(old), stamped(new)])
+    rows["server_time"] = np.ceil(rows["server_time"] * 4) / 4
+    rows = rows[np.lexsort((rows["head"] // 4 % 2, rows["server_time"]))]
+    rows["id"] = range(len(rows))
+    assert len(full) <= len(once(rows, np.zeros(0, np.int64))) <= len(full) + YOUNG_ROWS
+
+
+@pytest.mark.parametrize("prompt_redials", [28, 36, 99])
+def test_a_connection_that_is_far_behind_and_redials_is_not_doubled(prompt_redials):
+    full, parts = flying(), []
+    lines = (0, prompt_redials, 0), (prompt_redials, 99, 0), (0, 20, 12), (20, 99, 12)
+    full = full[full["server_time"] < 38]
+    for connection, (since, until, slower_s) in enumerate(lines):
+        part = full[(full["server_time"] >= since) & (full["server_time"] < until)]
+        part["connection"], part["server_time"] = connection, part["server_time"] + slower_s
+        parts.append(stamped(part))
+    rows = np.concatenate(parts)
+    rows["id"] = range(len(rows))
+    assert len(full) <= len(once(rows, np.zeros(0, np.int64))) <= len(full) + YOUNG_ROWS
+
+
 def test_a_new_connections_stamps_agree_with_an_old_ones_and_soon_equal_them():
     old = stamped(heard(np.random.default_rng(0), 0, 4, 0.5))
     new = stamped(old[20:].copy())

@@ -36,6 +36,7 @@ _ROW: Final = np.dtype(
         *((name, RECEPTION[name]) for name in RECEPTION.names or ()),
         ("opened", "f8"),  # when its connection is known to have existed
         ("closed", "f8"),
+        ("slower_s", "f8"),  # the most by which a connection of its receiver has trailed another
         ("sequel", "u4"),  # like its stamp, but of the rows that follow it on its connection
         ("queued", "?"),  # that was made to a paused node, and only its age shows when
         ("root", "i4"),  # the row that stands for its reception. The others are for that one.
@@ -93,11 +94,20 @@ def _read_stamps(rows: Array, keys: Array) -> Array:
     rows["telling"] = (rows["stamp"] >= stamps.WHOLE) & (counts[each] == 1)
     twins_sent = least_of_equals(keys, np.where(rows["telling"], sent(rows), np.inf))
     twins_sent[~rows["telling"]] = np.inf
+    rows["slower_s"] = _slower_s(rows, keys, twins_sent)
     began = least_of_equals(feeds_of(rows), twins_sent)
     placed = are_undated(rows) & (rows["stamp"] < stamps.WHOLE) & np.isfinite(began)
     rows["opened"][placed] = np.minimum(began, rows["opened"])[placed]
     rows["queued"] = are_undated(rows) & (rows["flags"] & YOUNG != 0) & ~placed
     return rows
+
+
+def _slower_s(rows: Array, keys: Array, twins_sent: Array) -> Array:
+    """By the twins that came while the first's connection was open, and would have had a repeat."""
+    times = sent(rows)
+    closed = least_of_equals(keys, np.where(times == twins_sent, rows["closed"], np.inf))
+    shown = rows["telling"] & (times <= closed)
+    return -least_of_equals(rows["receiver"].copy(), np.where(shown, twins_sent - times, 0.0))
 
 
 def _sequels(rows: Array, receivers: Array) -> Array:
@@ -149,9 +159,27 @@ def _has_counter(rows: Array) -> bool:
 def _allow_other_stamp(row: Record, other: Record) -> None:
     """For the only two rows of their bytes. Had a repeat come while both connections existed, one
     would have it twice. So if their stamps differ, one connection has left out other frames."""
-    agree = stamps.agree(row.stamp, other.stamp) and stamps.agree(row.sequel, other.sequel)
-    if not (agree or _is_undated(row) or _is_undated(other)):
+    covered = _would_have_both(row, other) and _would_have_both(other, row)
+    if covered and not _stamps_agree(row, other):
         row.stamp, row.sequel, row.telling = stamps.FIRST, stamps.FIRST, False
+
+
+@inner
+def _would_have_both(row: Record, other: Record) -> bool:
+    """If `row` is undated: whether one connection was surely open as the other's row was sent."""
+    if not _is_undated(row) or _is_undated(other):
+        return not _is_undated(row)
+    throughout = other.opened <= row.closed < row.server_time <= other.closed
+    return bool(throughout or row.opened <= _sent(other) <= row.closed)
+
+
+@inner
+def _stamps_agree(row: Record, other: Record) -> bool:
+    """Sequels count only beside a short stamp. Within a tick, ids need not follow the stream."""
+    whole = min(row.stamp, other.stamp) >= stamps.WHOLE
+    return stamps.agree(row.stamp, other.stamp) and (
+        whole or stamps.agree(row.sequel, other.sequel)
+    )
 
 
 @inner
@@ -320,9 +348,7 @@ def _may_be_twins(rows: Array, place: int, twin: int, stream: int) -> bool:
     row, other, root = rows[place], rows[twin], rows[rows[twin].root]
     if row.signal != other.signal or root.joined_by == stream:
         return False
-    if not stamps.agree(row.stamp, other.stamp):
-        return False
-    if min(row.stamp, other.stamp) < stamps.WHOLE and not stamps.agree(row.sequel, other.sequel):
+    if not _stamps_agree(row, other):
         return False
     later_s = _sent(row) - _sent(rows[root.earliest])
     if _is_undated(row) != _is_undated(other):  # the undated one was sent by its time at the latest
@@ -337,8 +363,8 @@ def _stamps_prove(row: Record, other: Record) -> bool:
     """The times must allow it too, or a stream that runs in a long circle would lose a lap."""
     if not (row.stamp == other.stamp and row.telling and other.telling):
         return False
-    near = _is_undated(row) or _is_undated(other) or abs(_sent(row) - _sent(other)) <= _SLOWER_S
-    return bool(near or _have_met(row, other))
+    near = abs(_sent(row) - _sent(other)) <= _SLOWER_S + max(row.slower_s, other.slower_s)
+    return bool(near or _is_undated(row) or _is_undated(other) or _have_met(row, other))
 
 
 @inner
@@ -348,7 +374,8 @@ def _have_met(row: Record, other: Record) -> bool:
         met = row.opened <= other.closed and other.opened <= row.closed
         return bool(met and not (_may_precede(row, other) or _may_precede(other, row)))
     since, until = max(row.opened, other.opened), min(row.closed, other.closed)
-    at_once = abs(_sent(row) - _sent(other)) < SAME_S
+    apart_s = abs(_sent(row) - _sent(other))
+    at_once = apart_s < SAME_S or (apart_s > LIVE_S and abs(apart_s - row.slower_s) < SAME_S)
     return bool(at_once or since <= _sent(row) <= until or since <= _sent(other) <= until)
 
 
