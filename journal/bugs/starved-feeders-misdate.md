@@ -75,7 +75,7 @@ But it told too few for test_guesses.py (97.4%, of 99% asked) and for one case o
 | cause | the clusters' rows | best untried cure |
 | --- | --- | --- |
 | A quiet feed takes long to show a dozen steps of cadence. One whose first jerk of lag stands for 5 s passes for a paused clock. | In a later run, all 55 messages that were still dated over 5 s out. | Count the steps that span a missed message too. Or give such feeds zeros. |
-| A message that only feeds with no lag heard still takes a `seq` at its time of arrival, if two of them seem sound, or if no counter, place or queue [shows its age](../doubting-leaps.md). | Probably the 217 pairs out of order. Offline, a third of such messages are left. | A zero for every receiver at all times. |
+| A message that only feeds with no lag heard still takes a `seq` at its time of arrival, if two of them seem sound, or if no counter, place or queue [shows its age](../doubting-leaps.md). | Probably the 217 pairs out of order. Offline, a third of such messages are left. | [A zero for every receiver](../one-owner-of-dates.md) is built, and leaves feeds with no counter or no tie. |
 | A feeder redials between two sendings of the same bytes, and its new connection begins seconds behind. The second passes for a further copy. That is cured if it heard the aircraft's last message and that was surely dated, since its counter then shows the repeat. | Perhaps the 5 missing verdicts, all of bytes sent twice. Offline, 4 in 127,000 are short, untraced. | Remember a counter for each message of every aircraft. |
 
 Of the 676 rows with a spare verdict, 592 were of repeated bytes, as in [a known limit](choked-feed-adds-a-repeat.md). The other 84 were [judged twice](slow-feed-second-seq.md).

@@ -15,7 +15,7 @@ from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import TICK_S, empty_batch, joined
 from skywatch.core.learning.teacher import Calibrator
 from skywatch.offline.pipeline import Pipeline
-from skywatch.testbed.simulator.scenario import SCENARIOS, Attack, Spoof
+from skywatch.testbed.simulator.scenario import JUMPS, SCENARIOS, Attack, Spoof
 from skywatch.testbed.simulator.simulation import START
 from tests.core.engine.failures import as_tables
 from tests.core.engine.test_promises import BREACHES
@@ -87,6 +87,8 @@ def world_of(mixture):
         sky = replace(sky, faults_per_hour=60)
     if mixture.claims == "frozen":
         sky = replace(sky, slow_fixes=0.3, attacks=(Attack(Spoof.FROZEN),))
+    if mixture.claims == "looping":  # `repeating` needs bytes that were sent once
+        sky = replace(sky, slow_fixes=0, attacks=JUMPS, mishaps_per_hour=0)
     world = World(sky)
     if mixture.claims == "looping":
         honest = world.messages["body"].copy()
@@ -197,6 +199,7 @@ WRONG = {
             where seen > sent
         ) l on p.issued >= l.seen
         where clocked and time not between sent - 1 and sent + least_s + 1""",
+    "outvoted": "from paired where outvoted and error_m < 300",
     "false alert": """
         select aircraft from alerts
         except select printf('%06x', head & 16777215) from sent_rows where error_m > 300""",

@@ -23,14 +23,15 @@ def test_a_slow_feeds_own_messages_get_their_true_times_once_it_has_shared_other
     verdicts = verdict_table(*(pipeline.judge(batch, now) for now, batch in stage.batches()))
     times = sorted(verdict["time"] - T0 for verdict in late(verdicts.to_pylist()))
     assert times == pytest.approx(np.arange(10, 12, 0.5).repeat(3), abs=0.15)
-    zeros = pipeline.model.radios["zero_at"]
-    assert zeros[5:7] == pytest.approx(T0 - 1000, abs=0.15) and not zeros[:5].any()
+    radios = pipeline.model.radios
+    assert radios["zero"][5:7] == pytest.approx(T0 - 1000, abs=0.15)
+    assert not radios["queued"][:5].any()
 
 
 @pytest.mark.parametrize(("until_s", "late_s"), [(60, 0), (10, 20.2)])
 def test_a_zero_dates_its_feeds_copies_until_it_lapses(until_s, late_s):
     stage = behind(Stage(), 0, 3, [5, 6])
-    stage.model.radios[["zero_at", "zero_until"]] = T0 - 1000, T0 + until_s
+    stage.model.radios[["zero", "zero_ends", "queued"]] = T0 - 1000, T0 + until_s, True
     assert first(stage.run())[0]["time"] - T0 == pytest.approx(late_s, abs=0.05)
 
 
@@ -84,3 +85,10 @@ def test_a_short_loop_that_only_slow_feeds_hear_is_judged_again_from_its_third_l
         stage.fly(lap * LAP_S, (lap + 1) * LAP_S, looping, looping, by=[0, 1], connection=lap)
     stage.model.radios["behind_s"] = 2
     assert judged(first(stage.run(), 2 * LAP_S)) == Counter(stage.frames[4 * LAP_S :])
+
+
+def test_a_counter_shows_a_late_messages_repeat_on_another_connection():
+    stage = Stage().fly(0, 10, by=range(3)).fly(16, 50, by=range(3))
+    for connection, t in enumerate([11, 15]):
+        stage.send(t, cruise(11), cruise(t), [7], late_s=25, flags=BACKLOG, connection=connection)
+    assert judged(stage.run())[stage.frames[-1]] == 2

@@ -21,7 +21,8 @@ OPEN = pytest.mark.xfail(reason="starved-feeders-misdate", strict=True, raises=A
 @pytest.mark.parametrize("undated_after_s", [-0.02, 0.02])
 def test_one_copy_with_no_lag_does_not_overrule_those_that_zeros_date(undated_after_s):
     stage = Stage()
-    stage.model.radios[["zero_at", "zero_until", "delay_spread_s"]][:4] = T0 - 1000, T0 + 99, 0.3
+    stage.model.radios[["zero", "zero_ends", "delay_spread_s"]][:4] = T0 - 1000, T0 + 99, 0.3
+    stage.model.radios["queued"][:4] = True
     for t in np.arange(0, 5, 0.5):
         stage.send(t, cruise(t), cruise(t), range(4), late_s=40, flags=BACKLOG)
         stage.send(t, cruise(t), cruise(t), [7], late_s=40 + undated_after_s, clocked=False)

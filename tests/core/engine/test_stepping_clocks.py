@@ -12,8 +12,6 @@ from tests.core.engine.test_promises import BREACHES
 from tests.core.engine.test_repeats import judged
 from tests.core.engine.worlds import FROZEN, World
 
-OPEN = pytest.mark.xfail(reason="clock-step-second-seq", strict=True)
-
 
 def test_a_step_back_into_a_spell_of_hovering_gives_later_bytes_no_second_verdict():
     def pausing(t):
@@ -38,7 +36,7 @@ def sick():
     [
         "no verdict",
         "after a message that was both sent and seen later",
-        pytest.param("two verdicts", marks=OPEN),
+        "two verdicts",
     ],
 )
 def test_a_clock_fault_a_minute_breaks_no_promise(sick, breach):

@@ -19,12 +19,13 @@ from skywatch.core.engine.judging.wording import describe
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.resuming import keep_up, take_evidence, take_up
 from skywatch.core.engine.roster import Roster
-from skywatch.core.engine.samples import STALE, Samples, Training
+from skywatch.core.engine.samples import Samples, Training
 from skywatch.core.engine.sequencing.context import feeds_of
 from skywatch.core.engine.sequencing.grouping import group
 from skywatch.core.engine.sequencing.identity.memos import MOST_AT_ONCE
 from skywatch.core.engine.sequencing.naming import vote
 from skywatch.core.engine.sequencing.records import MAX_COPIES
+from skywatch.core.engine.sequencing.redating import pick_for_ties
 from skywatch.core.engine.snapshot import Keep, Snapshot
 from skywatch.core.engine.sorting import by_aircraft
 from skywatch.core.engine.tracking.tracker import Tracker
@@ -61,11 +62,13 @@ class Engine:
         """
         self._use(model)
         receptions, slots = by_aircraft(batch.receptions, self._roster)
-        before, self._now, batch = self._now, now, batch._replace(receptions=receptions)
+        self._now, batch = now, batch._replace(receptions=receptions)
         self.listening.update(batch.uptimes, len(model.clocks))
         tick = self._tick_at(model, now, issued)
+        picked = np.empty(len(receptions), bool)
+        pick_for_ties(receptions, self._feeds, picked)
+        copies = receptions.compress(picked)  # before they are redated
         self._group(receptions, slots, tick)
-        stale = self._take_stale() if int(now) != int(before) else np.zeros(0, STALE)
         self._name(batch.squitters, now)
         due = (self._roster.sky.due <= now).nonzero()[0]
         self._make_room(len(due))
@@ -77,7 +80,7 @@ class Engine:
         if self._oversized_ticks > _SHRINK_AFTER_TICKS:
             self._roster = self.restore([self.snapshot()])._roster
         no_fix, fixed, tracks = self._tracker.tick(batch, tick, self._out, self._roster)
-        outcome, training = self._collect(model, issued, stale)
+        outcome, training = self._collect(model, issued, copies)
         outcome.incidents.extend(open_incidents(self._roster, review.alerts, issued))
         return replace(outcome, no_fix=no_fix, fixed=fixed, tracks=tracks), training
 
@@ -175,12 +178,6 @@ class Engine:
                 roster.sweep_memos(tick.now)
         self._backlogs.note(roster.sky, receptions, slots, tick.now)  # as they are now dated
 
-    def _take_stale(self) -> Array:
-        rows = np.asarray(self._work.stale)
-        stale = rows.compress(rows["told"])
-        rows["told"] = False
-        return stale
-
     def _name(self, squitters: Array, now: float) -> None:
         order = np.lexsort([squitters[name] for name in ("body", "receiver", "server_time")])
         squitters = squitters.take(order)
@@ -193,10 +190,10 @@ class Engine:
         sizes = len(sky.due), len(sky.messages), len(sky.copies)
         if sizes != (len(self._out.lost), len(self._out.prompt), len(self._out.prompt_copies)):
             self._out = new_output(*sizes)
-            self._work = new_work(len(sky.messages))._replace(stale=self._work.stale)
+            self._work = new_work(len(sky.messages))
         self._out.counts[0] = 0
 
-    def _collect(self, model: Model, issued: float, stale: Array) -> tuple[Outcome, Training]:
+    def _collect(self, model: Model, issued: float, copies: Array) -> tuple[Outcome, Training]:
         verdicts, receptions, lost, changes, *samples, tallies, outvoted = (
             join([np.asarray(rows)[:count]])
             for rows, count in zip(self._out[:-1], np.asarray(self._out.counts).item(), strict=True)
@@ -204,4 +201,4 @@ class Engine:
         incidents = [describe(row, issued) for row in changes]
         outcome = Outcome(issued, model.version, verdicts, receptions, lost, incidents)
         prompt, settled = Samples(*samples[:2]), Samples(*samples[2:])
-        return outcome, Training(prompt, settled, tallies, outvoted, stale)
+        return outcome, Training(prompt, settled, tallies, outvoted, copies)

@@ -24,6 +24,7 @@ from skywatch.base.rows import (
     dtype_of,
 )
 from skywatch.core.engine.judging.fingerprint.tally import TALLY
+from skywatch.core.intake.records import RECEPTION
 
 DOUBTED: Final = 1
 """Its claim must not be believed: it began with a jump, or there is evidence against it."""
@@ -39,6 +40,8 @@ FOR_LATE: Final = 32
 FOR_ZONES: Final = 64
 """It was taken only because its track is in trouble, so it is no part of any receiver's `share`."""
 
+FASTEST_S: Final = 0.03
+"""Only differences between delays can be measured, so the fastest feeds are taken to have this."""
 SLOW_S: Final = 0.6
 """A feed with more delay misses the prompt samples, so it gets its whole share of settled ones."""
 
@@ -85,22 +88,6 @@ class Outvoted(Row):
 OUTVOTED = dtype_of(Outvoted)
 
 
-class Stale(Row):
-    """A copy of a message that already had its time, from a feed that is or may be behind."""
-
-    zero_at: Float64  # that time, less the copy's counter; NaN if it has none
-    receiver: Int32
-    aircraft: UInt32
-    age_s: Float32  # by how much the copy was dated too late
-    waited_s: Float32  # from the message's time until its first copy came
-    passed: bool  # other feeds had the aircraft further on
-    queued: bool  # it came seconds late, but together with another receiver's
-    told: bool  # false in an empty row
-
-
-STALE = dtype_of(Stale)
-
-
 class Samples(NamedTuple):
     """Decoded messages, with about as many copies as each receiver's `share` asks for."""
 
@@ -115,7 +102,7 @@ class Training(NamedTuple):
     settled: Samples  # a fifth as many but for slow feeds, sent once late copies are in
     tallies: Array  # TALLY: who heard a track and who did not, over a few seconds
     outvoted: Array = np.zeros(0, OUTVOTED)
-    stale: Array = np.zeros(0, STALE)
+    copies: Array = np.zeros(0, RECEPTION)  # as intake gave them, of messages picked by their bytes
 
 
 def joined(trainings: Sequence[Training]) -> Training:

@@ -53,6 +53,7 @@ TRACK = np.dtype(
         ("run_floor", "f8"),
         ("run_since", "f8"),  # when the run began, or last caught up
         ("run_level", "f8"),  # its floor then
+        ("run_newest", "f8"),  # its last clock reading
         ("changed", "f8"),  # server time at which the clock last moved
         ("clock", "i8"),
         ("not_gps_until", "f8"),
@@ -187,6 +188,7 @@ def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
     offset = time - seconds
     from_run = offset - track.run_floor
     went_back = seconds < track.newest
+    went_back |= track.run_frames > 1 and seconds < track.run_newest - LIVE_S  # within a queue
     queued = track.epoch > 0 and lag > 0.0 and not went_back and not track.run_went_back
     was_behind = track.run_frames and track.run_floor - track.floor > LIVE_S
     if queued and was_behind and abs(from_run) > LIVE_S and time > track.run_since:
@@ -194,6 +196,7 @@ def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
     going_on = track.run_frames and time - track.run_since < _LONGEST_RUN_S
     if going_on and (abs(from_run) <= LIVE_S or (queued and from_run < 0.0)):
         track.run_frames += 1
+        track.run_newest = seconds
         track.run_floor = min(track.run_floor, offset)
         if queued and offset < track.run_level - _JUMP_BACK_S:
             track.run_since, track.run_level = time, offset

@@ -79,6 +79,7 @@ def round_radios(radios: Array, last: Array) -> None:
         old = last[row] if row < len(last) else radio
         radio.delay_spread_s = _near(radio.delay_spread_s, old.delay_spread_s)
         radio.delay_s = _within(radio.delay_s, old.delay_s, 2.0**-6)
+        radio.zero = _within(radio.zero, old.zero, 2.0**-6)
         radio.floor = _within(radio.floor, old.floor, 2.0**-5)
         radio.gain_db = _within(radio.gain_db, old.gain_db, 0.25)
         radio.slope_db = _within(radio.slope_db, old.slope_db, 0.5)

@@ -60,10 +60,12 @@ _NAMED: Final = 5
 RADIO = np.dtype(
     [
         ("steady_since", "f8"),  # Unix time of its last gain step; 0 if none is recent
-        ("zero_at", "f8"),  # Unix time at which its counter read 0, if its feed is behind
-        ("zero_until", "f8"),  # until when that dates its copies; 0 if it does not
+        ("zero", "f8"),  # Unix time at which its counter read 0, if it is tied; or else 0
+        ("zero_since", "f8"),  # that holds for the copies that came between these server times
+        ("zero_ends", "f8"),
         ("floor", "f8"),  # of the path that `delay_s` is for (paths.py); NaN with no counter
-        ("connection", "i8"),  # of that path
+        ("connection", "i4"),  # of that path
+        ("queued", "i4"),  # 1 while its feed is so far behind that its zero dates all its copies
         ("delay_s", "f4"),  # usual `server_time - lag_s` of its copies, less the time of sending
         ("delay_spread_s", "f4"),  # one sigma of that; infinite until it is learned
         ("gain_db", "f4"),  # dBFS of an average transponder 100 km away; NaN until it is learned
@@ -98,7 +100,7 @@ def remap(radios: Array, old_rows: Array) -> Array:
     carried["steady_since"] = 0.0  # the model may be loaded at an earlier time
     carried["delay_s"], carried["delay_spread_s"] = 0.0, np.inf  # a feed may take another route now
     carried["floor"], carried["connection"] = np.nan, ANY_CONNECTION
-    carried["behind_s"] = carried["zero_at"] = carried["zero_until"] = 0.0
+    carried[["behind_s", "zero", "zero_since", "zero_ends", "queued"]] = 0
     return carried
 
 

@@ -69,7 +69,7 @@ def _second_of(now: float) -> int:
 
 
 def _is_empty(training: Training) -> bool:
-    return not (len(training.prompt.messages) or len(training.tallies))
+    return not (len(training.prompt.messages) or len(training.tallies) or len(training.copies))
 
 
 class Sender:
@@ -92,10 +92,13 @@ class Sender:
         # Every shard knows who was listening, so they take turns to say it.
         is_ours = self._second % self._shard.count == self._shard.index
         listening = pack_spans(spans, now) if is_ours else b""
-        parts = {FOR_CALIBRATOR: training}
+        # A backlog's copies go apart, or they could make the samples too large to send.
+        copies = training.copies[: MESSAGE_BYTES // 2 // training.copies.itemsize]
+        parts = [(FOR_CALIBRATOR, no_training()._replace(copies=copies))] if len(copies) else []
+        parts.append((FOR_CALIBRATOR, training._replace(copies=copies[:0])))
         if self._clock() - now <= BEHIND_S:
-            parts[FOR_LEARNER] = no_training()._replace(tallies=training.tallies)
-        for subject, part in parts.items():
+            parts.append((FOR_LEARNER, no_training()._replace(tallies=training.tallies)))
+        for subject, part in parts:
             for note in _packed(_Note(now, self._shard, sites, part, listening)):
                 if len(note) <= MESSAGE_BYTES:
                     await self._bus.publish(subject, note)

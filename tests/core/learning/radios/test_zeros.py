@@ -1,47 +1,84 @@
+"""Shared messages date every counter, whatever becomes of its feed's delay."""
+
 import numpy as np
 import pytest
 
-from skywatch.core.engine.samples import STALE
-from skywatch.core.learning.radios import zeros
+from skywatch.core.intake.clock import COUNTS_PER_S
+from skywatch.core.intake.records import CLOCKED, RECEPTION
+from skywatch.core.learning.radios.zeros import Zeros
 from skywatch.core.model.radios import unknown_radios
 
+T0, FEEDS = 1_800_000_000, 8
+ZEROS = T0 - 1000.0 - 7 * np.arange(FEEDS)
 
-class Feed:
-    def __init__(self, behind_s):
-        self.radios, self.state, self.now = unknown_radios(1), np.zeros(1, zeros.ZERO), 1000
-        self.radios["behind_s"] = behind_s
 
-    def told(self, times, rounds=1, **fields):
-        """Its zero, after one copy of each aircraft has given these times in each round."""
-        stale = np.zeros(len(times), STALE)
-        for name, values in ({"zero_at": times, "aircraft": range(len(times))} | fields).items():
-            stale[name] = values
-        for _ in range(rounds):
+class Crowd:
+    """Each receiver hears every message."""
+
+    def __init__(self):
+        self.radios, self.now = unknown_radios(FEEDS), T0
+        self.zeros, self.coming = Zeros(self.radios), np.zeros(0, RECEPTION)
+
+    def hears(self, seconds, late_s=0.0, zeros=ZEROS, aircraft=3, clocked=True, lag_s=0.0):
+        for _ in range(seconds):
             self.now += 1
-            zeros.end_round(self.state, stale, self.radios, self.now)
-        return self.radios["zero_at"][0] if self.radios["zero_until"][0] else None
+            for number in range(2 * aircraft):
+                sent, rows = self.now - 1 + number / aircraft / 2, np.zeros(FEEDS, RECEPTION)
+                rows["head"], rows["body"] = 0x8D400001 + number % aircraft, round(10 * sent)
+                rows["receiver"], rows["server_time"] = range(FEEDS), sent + 0.03 + late_s
+                rows["clock"] = (sent - zeros) * COUNTS_PER_S * clocked
+                rows["flags"], rows["lag_s"] = CLOCKED * clocked, lag_s
+                self.coming = np.append(self.coming, rows)
+            come = self.coming["server_time"] <= self.now
+            for shard in range(3):
+                self.zeros.note(self.coming[come & (self.coming["head"] % 3 == shard)])
+            self.coming = self.coming[~come]
+            self.zeros.end_round(self.radios, self.now)
+        return self
+
+    def has(self, zeros):
+        return np.abs(self.radios["zero"] - zeros).max() < 0.1
 
 
-@pytest.mark.parametrize(
-    ("behind_s", "aircraft", "zero"), [(5, [1, 2], 100), (5, [1, 1], None), (0, [1, 2], None)]
-)
-def test_a_feed_that_is_behind_gets_the_zero_on_which_two_aircraft_agree(behind_s, aircraft, zero):
-    assert Feed(behind_s).told([100, 100], aircraft=aircraft, passed=True) == zero
+def only(feeds, seconds):
+    return seconds * np.isin(np.arange(FEEDS), feeds)
 
 
-@pytest.mark.parametrize(("waited_s", "zero"), [(0, 94), (6, 100)])
-def test_a_few_early_times_count_only_if_their_messages_really_came_then(waited_s, zero):
-    assert Feed(5).told([94] * 2 + [100] * 6, waited_s=waited_s, passed=True) == zero
+def test_feeds_that_were_never_prompt_are_dated_by_those_that_are():
+    crowd = Crowd().hears(25, only([0, 1, 2, 3, 4], 20))
+    assert crowd.has(ZEROS) and crowd.radios["queued"].tolist() == [1] * 5 + [0] * 3
 
 
-def test_a_zero_follows_a_counter_that_steps_back_and_lapses_once_the_feed_is_prompt():
-    feed = Feed(5)
-    feed.told([100, 100], passed=True)
-    assert feed.told([106, 106]) == 106
-    assert feed.told([106, 106], rounds=80) is None
+def test_zeros_outlast_a_queue_of_every_feed_and_a_failover():
+    crowd = Crowd().hears(5).hears(40, 20)
+    crowd.zeros = Zeros(crowd.radios)
+    assert crowd.hears(40, 20).has(ZEROS) and crowd.radios["queued"].all()
 
 
-def test_only_a_long_queue_gets_a_zero():
-    feed = Feed(0)
-    assert feed.told([100, 100], rounds=20, queued=True) is None
-    assert feed.told([100, 100], rounds=200, queued=True) == 100
+def test_a_feed_is_no_longer_queued_once_it_is_prompt():
+    assert not Crowd().hears(10, only([0], 4)).hears(20).radios["queued"].any()
+
+
+@pytest.mark.parametrize("step_s", [-5, -0.3, 0.3, 5])
+def test_a_counter_that_steps_in_a_queue_gets_a_new_zero_and_moves_no_other(step_s):
+    stepped = ZEROS + only([2], step_s)
+    assert Crowd().hears(5).hears(10, 6).hears(12, 6, stepped).has(stepped)
+
+
+def test_one_aircraft_ties_nothing():
+    assert not Crowd().hears(10, aircraft=1).radios["zero"].any()
+
+
+def test_one_prompt_feeds_arrivals_are_enough():
+    assert Crowd().hears(15, only(range(1, FEEDS), 5)).has(ZEROS)
+
+
+@pytest.mark.parametrize(("aircraft", "behind_s"), [(1, 0), (2, 6)])
+def test_a_feed_with_no_counter_is_behind_while_two_aircraft_show_it(aircraft, behind_s):
+    crowd = Crowd().hears(10, only([0], 5.5), aircraft=aircraft, clocked=False)
+    assert crowd.radios["behind_s"].tolist() == only([0], behind_s).tolist()
+    assert not crowd.hears(20, clocked=False).radios["behind_s"].any()
+
+
+def test_one_feeds_false_lag_puts_no_other_behind():
+    assert not Crowd().hears(10, clocked=False, lag_s=only([0], 5)).radios["behind_s"].any()

@@ -23,18 +23,14 @@ from skywatch.core.engine.samples import (
     OUTVOTED,
     SAMPLE,
     SAMPLED_COPY,
-    STALE,
     Outvoted,
     Sample,
     SampledCopy,
-    Stale,
 )
 from skywatch.core.engine.sequencing.context import BLOCK, Feed
 from skywatch.core.engine.sequencing.history.chains import MOST_ENTRIES
 from skywatch.core.engine.sequencing.history.pages import CURSOR, ENTRY, Cursor, Entry
 from skywatch.core.engine.sequencing.records import MAX_COPIES
-
-_MOST_STALE = 1 << 14  # in a second
 
 
 @by_reference
@@ -64,7 +60,6 @@ class Work(NamedTuple):
     blank_track: Rows[Track]
     old_track: Rows[Track]
     trial: Rows[Track]  # a copy of a track, on which unsettled messages are weighed
-    stale: Rows[Stale]  # by a hash. One may overwrite another.
 
 
 def new_work(messages: int) -> Work:
@@ -81,7 +76,6 @@ def new_work(messages: int) -> Work:
         np.zeros(1, TRACK),
         np.zeros(1, TRACK),
         np.zeros(1, TRACK),
-        np.zeros(_MOST_STALE, STALE),
     )
 
 

@@ -25,7 +25,7 @@ def issue_late(
     gap = hindsight.in_stream_order(gap, aircraft.trail, message, tick.now)
     lat, lon = hindsight.decode(gap, message.body)
     misdated = math.isnan(lat) and not message.corroborated and hindsight.is_placed(gap)
-    misdated |= hindsight.is_in_doubt(gap, aircraft, message)
+    misdated |= hindsight.is_in_doubt(gap, aircraft, message, tick.feeds)
     if gap.on_path or math.isnan(claim.lat):
         claim.lat, claim.lon = lat, lon
     kind, resolution_km = Verdict.INSUFFICIENT_COVERAGE.value, math.nan

@@ -8,7 +8,6 @@ from skywatch.base.bundles import by_reference
 from skywatch.base.jit import Array, kernel
 from skywatch.base.rows import Float32, Float64, Grid, Int32, Row, Rows, UInt8, UInt32, dtype_of
 from skywatch.core.engine.copies import Copy
-from skywatch.core.engine.samples import Stale
 from skywatch.core.engine.sequencing.history.pages import Cursor, Entry, Page
 from skywatch.core.engine.sequencing.identity.memos import Memo
 from skywatch.core.engine.sequencing.records import Aircraft, Footing, Message, Track
@@ -46,16 +45,18 @@ Sky: TypeAlias = SkyOf[Aircraft, Track]
 
 
 class Feed(Row):
-    zero_at: Float64
+    zero: Float64
+    zero_since: Float64
     floor: Float64
     connection: Int32
-    zero_until: UInt32
+    zero_ends: UInt32
     delay_s: Float32
     spread_s: Float32
     behind_s: Float32
     share: Float32
     first_row: Int32
     set_aside: bool
+    queued: bool
     footing: UInt8
 
 
@@ -76,9 +77,10 @@ def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, first_rows: Array) ->
         feed.delay_s, feed.behind_s = radio.delay_s, radio.behind_s
         feed.floor, feed.connection = radio.floor, radio.connection
         feed.spread_s = spread_s if spread_s < np.inf else UNKNOWN_SPREAD_S
-        feed.zero_at, feed.zero_until = radio.zero_at, int(radio.zero_until)
+        feed.zero, feed.queued = radio.zero, radio.queued != 0
+        feed.zero_since, feed.zero_ends = radio.zero_since, int(radio.zero_ends)
         feed.footing = Footing.STEADY.value if spread_s < np.inf else Footing.UNLEARNED.value
-        if radio.behind_s or radio.zero_until:
+        if radio.behind_s:
             feed.footing = Footing.BEHIND.value
         feed.share, feed.first_row = clocks[row].share, first_rows[row]
         feed.set_aside = is_set_aside(radio)
@@ -112,5 +114,3 @@ class Work(Protocol):
     def blank_track(self) -> Rows[Track]: ...
     @property
     def old_track(self) -> Rows[Track]: ...
-    @property
-    def stale(self) -> Rows[Stale]: ...

@@ -19,7 +19,7 @@ LONGEST_BATCH_S: Final = 0.6
 _AGREED_SHARE = 0.2  # of a lag, so that even the rough times from zeros can bear out a long one
 _DETOUR_DOUBT = 0.55  # of its length. It may be a counter's step, so it must not outrank others.
 _SECOND_HAND_S = 3.0
-_LAST_RESORT_S = 1e4
+_GUESSED_S, _LAST_RESORT_S = 2e3, 1e4
 
 
 class Arrival(NamedTuple):
@@ -39,6 +39,16 @@ def sent_at(reception: Record, feeds: Rows[Feed]) -> tuple[float, float]:
 @inner
 def copy_sent_at(copy: Copy, feeds: Rows[Feed]) -> tuple[float, float]:
     return _sent_at(copy, copy.heard, copy.reading_s, feeds)
+
+
+@inner
+def is_tied(arrival: Arrival, feeds: Rows[Feed]) -> bool:
+    """Whether its counter's zero gives its time, so that no delay is hidden."""
+    reception = arrival.reception
+    if reception.receiver >= len(feeds) or reception.flags & HEARSAY:
+        return False
+    by_zero = feeds[reception.receiver].zero + clock_seconds(reception.clock, reception.flags)
+    return bool(abs(arrival.sent - by_zero) < SAME_S)
 
 
 @inner
@@ -72,7 +82,7 @@ def _sent_at(
 
 
 @inner
-def date(message: Message, arrival: Arrival, flags: int) -> None:
+def date(message: Message, arrival: Arrival, flags: int, behind: bool) -> None:
     """Take the time of sending from the promptest copy, unless two agree on an earlier one.
 
     A long lag may be a clock that jumped back, so one such copy alone is not believed. Once
@@ -91,6 +101,8 @@ def date(message: Message, arrival: Arrival, flags: int) -> None:
         message.rank = min(message.rank, message.claim.time + LONGEST_BATCH_S + 2.0 * spread_s)
     if flags & HEARSAY:
         rank += _SECOND_HAND_S
+    if behind:
+        rank += _GUESSED_S
     if spread_s >= UNKNOWN_AGE_S:
         rank = sent + _LAST_RESORT_S
     elif message.spread_s >= UNKNOWN_AGE_S and not flags & CLOCKED:

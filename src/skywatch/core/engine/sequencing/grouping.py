@@ -30,7 +30,6 @@ from skywatch.core.engine.sequencing.records import (
 )
 from skywatch.core.engine.sequencing.warming import warm_receptions
 from skywatch.core.intake.clock import clock_seconds, is_marker
-from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
 
@@ -61,19 +60,16 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
         if reception.receiver < len(feeds):
             feed = feeds[reception.receiver]
             redating.redate(reception, feed)
-            recurrence.date_backlog(sky.aircraft[slots[row]], sky, reception)
+            recurrence.date_backlog(sky.aircraft[slots[row]], sky, reception, feed)
             footing = feed.footing
             flags, share = reception.flags | HEARSAY * feed.set_aside, feed.share
             room >>= int(feed.set_aside)  # however many those are, witnesses still find a place
         sent, spread_s = dating.sent_at(reception, feeds)
         arrival, aircraft = dating.Arrival(reception, sent, spread_s), sky.aircraft[slots[row]]
+        footing = Footing.TIED.value if dating.is_tied(arrival, feeds) else footing
         (index, own), moment, repeat = plain_match(aircraft, sky, arrival, tick), NONE, False
         if own != NONE or reception.flags >= TURN:
             _note_level(sky, aircraft.newest if index == NONE else index, reception, feeds)
-        queued = reception.lag_s > LIVE_S and own == NONE
-        if index != NONE and (queued or footing == Footing.BEHIND.value):
-            time, seen = sky.messages[index].claim.time, sky.messages[index].first_seen
-            redating.report(arrival, time, seen - time, False, queued, tick.now, work.stale)
         if index == NONE:
             index, moment, repeat = match(aircraft, sky, arrival, tick, work)
             if index >= 0:
@@ -102,7 +98,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             if held:
                 message.earliest = math.inf  # a receiver does not bear out its own time
             if not message.placed:
-                dating.date(message, arrival, flags)
+                dating.date(message, arrival, flags, footing == Footing.BEHIND.value)
             if telling or abs(message.claim.time - time) > _SLIGHT_S:
                 sky.due[slots[row]] = 0.0
     return len(receptions)

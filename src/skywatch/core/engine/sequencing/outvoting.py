@@ -25,6 +25,7 @@ from skywatch.core.engine.sequencing.records import (
     Aircraft,
     Hearers,
     Message,
+    Role,
     Sharing,
     Track,
 )
@@ -167,9 +168,14 @@ def leaves_no_room(aircraft: Aircraft, next_: Message) -> bool:
 
 @inner
 def collides(message: Message, other: Message) -> bool:
-    """Whether the crowd heard the other so close in time that one transponder cannot send both."""
+    """Whether the crowd heard the other so close in time that one transponder cannot send both.
+
+    A time that no counter gave can be out by a beat, so then their places must be as close.
+    """
     close = abs(other.claim.time - message.claim.time) < _LEAST_APART_S
     sure = other.spread_s + message.spread_s < SURE_S
+    flown_s = abs(message.lead_s - (0.0 if other.judged else other.lead_s))
+    sure &= (message.clocked and other.clocked) or not _INTERVAL_S < flown_s < _ONE_BEAT_S
     return close and sure and other.third != NONE and other.fit == message.fit
 
 
@@ -219,6 +225,10 @@ def _is_one_too_many(track: Track, messages: Rows[Message], line: Array, place: 
     crowded_out |= message.witness == NONE  # it takes no room, so it is given none
     for index in line[max(place - 2, 0) : place + 3]:
         crowded_out |= collides(message, messages[index])
+    for index in line[max(place - 1, 0) : place]:  # it may not outvote one that is just as weak
+        other = messages[index]
+        waits = other.role == Role.CONTESTED.value and not other.dissents
+        crowded_out |= waits and message.claim.time - other.claim.time < _LEAST_APART_S
     return bool(crowded_out)
 
 

@@ -165,7 +165,9 @@ def is_passed_by_twin(
             counted_s = timings.counted_s(last, copy.receiver, copy.reading_s, clocks)
             if abs(counted_s - apart_s) < _TWIN_S:
                 return counted_s < _ACROSS_S
-    return apart_s < AT_ONCE_S
+    # Without counters' proof, one or two receivers on the crowd's own track cannot pass it.
+    outranks = message.third != NONE and not aircraft.last_strong and abs(message.lead_s) < 1.0
+    return apart_s < AT_ONCE_S and not outranks
 
 
 @inner

@@ -66,6 +66,7 @@ class Footing(IntEnum):
     BEHIND = 0  # lately, by more than intake could see
     UNLEARNED = 1
     STEADY = 2
+    TIED = 3  # of a copy whose time its counter's zero bears out
 
 
 class Route(Row):
@@ -260,6 +261,7 @@ class Aircraft(Row):
     adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for these three
     behind_at: Seldom[Float64]
     steady_at: Seldom[Float64]
+    bounded_at: Seldom[Float64]  # of the last numbered message that may have been sent far sooner
     leapt_at: Seldom[Float64]  # the last numbered message's time that `leaps` could not bear out
 
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.rows import Rows
-from skywatch.core.engine.samples import Stale
+from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed
 from skywatch.core.engine.sequencing.dating import Arrival
 from skywatch.core.engine.sequencing.records import (
     ADRIFT_S,
@@ -23,24 +23,54 @@ from skywatch.core.engine.sequencing.records import (
     Message,
     is_led_by_slow_feeds,
 )
-from skywatch.core.intake.clock import clock_seconds
+from skywatch.core.intake.clock import clock_seconds, is_time
+from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY
+from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY
+from skywatch.core.intake.repeats import SAME_S
 
 _MOST_HIDDEN_S: Final = 600.0  # a counter that says more has restarted
-_ROWS_EACH: Final = 8
 _WAIT_STEP_S: Final = 0.125
 
 
 @inner
 def redate(reception: Record, feed: Record) -> None:
     """Add to its lag what intake could not see, by its `Feed` or its RADIO."""
-    if reception.server_time < feed.zero_until and reception.clock:
-        reading_s = clock_seconds(reception.clock, reception.flags | CLOCKED)
-        lag_s = reception.server_time - feed.zero_at - reading_s
-        if 0.0 < lag_s - reception.lag_s < _MOST_HIDDEN_S:
-            reception.lag_s = lag_s
-            reception.flags |= BACKLOG * (lag_s > LIVE_S and reception.flags & CLOCKED != 0)
+    if not (feed.queued or 0 <= feed.connection != reception.connection):
+        return
+    lag_s, flags = lag_by_zero(reception, feed)
+    undated = reception.flags & (BACKLOG | CLOCKED | HEARSAY) == BACKLOG
+    hidden_s = lag_s - reception.lag_s * (not undated)
+    if math.isnan(lag_s) or not (feed.queued or (hidden_s > LIVE_S and not undated)):
+        return
+    if lag_s > -SAME_S and hidden_s < _MOST_HIDDEN_S:
+        reception.lag_s = max(lag_s, 0.0) if hidden_s > -SAME_S else reception.lag_s
+        reception.flags = flags | BACKLOG * (lag_s > LIVE_S)
+    elif feed.queued:  # a new run, which may be as far behind
+        reception.lag_s = 0.0
+        reception.flags = reception.flags & (0xFF - CLOCKED - GPS_CLOCK) | BACKLOG
+
+
+@inner
+def lag_by_zero(reception: Record, feed: Record) -> tuple[float, int]:
+    """NaN if no zero holds. Also the flags that it would have if intake had found that lag."""
+    flags = int(np.int64(reception.flags)) | CLOCKED
+    if not (feed.zero_since <= reception.server_time < feed.zero_ends and is_time(reception.clock)):
+        return math.nan, flags
+    lag_s = reception.server_time - feed.zero - clock_seconds(reception.clock, flags)
+    if not reception.flags & CLOCKED and not 0.0 < lag_s < _MOST_HIDDEN_S:
+        flags |= GPS_CLOCK
+        lag_s = reception.server_time - feed.zero - clock_seconds(reception.clock, flags)
+    return float(lag_s - feed.delay_s), flags
+
+
+@kernel
+def pick_for_ties(receptions: Array, feeds: Rows[Feed], picked: Array) -> None:
+    """By their bytes alone, so that a message's copies are picked alike whenever they come."""
+    for row, reception in enumerate(receptions):
+        key = hash_of(int(np.int64(reception.head)), int(np.int64(reception.body)))
+        share = feeds[reception.receiver].share if reception.receiver < len(feeds) else 0.0
+        picked[row] = (key >> 16 & 0xFFFF) < share * 0x10000
 
 
 @kernel
@@ -61,15 +91,21 @@ def note_numbered(aircraft: Aircraft, message: Message) -> None:
     steps = math.ceil(min(wait_s, _MOST_HIDDEN_S) / _WAIT_STEP_S)
     aircraft.waits[aircraft.next_seq % len(aircraft.waits)] = steps
     behind = message.footing == Footing.BEHIND.value and message.witness != NONE
-    behind |= leap_s > LIVE_S and not math.isnan(message.lead_s)
+    tied = message.footing == Footing.TIED.value
+    behind |= leap_s > LIVE_S and not (tied or math.isnan(message.lead_s))
     if behind:
         aircraft.behind_at = time
     # A lone feed's delay may never be learned, and one or two feeders must not blind the rest.
     unsure = behind or (message.footing == Footing.UNLEARNED.value and message.corroborated)
     if unsure and (message.third != NONE or time > aircraft.steady_at + LIVE_S):
         aircraft.adrift_at = time
-    if message.footing == Footing.STEADY.value:
+    steady = message.footing >= Footing.STEADY.value
+    if steady:
         aircraft.steady_at = time
+    placed = abs(time - aircraft.last_time - message.lead_s) < SAME_S
+    learned = tied or (steady and message.spread_s < UNKNOWN_SPREAD_S)
+    if not (learned or (placed and aircraft.bounded_at < aircraft.last_time)):
+        aircraft.bounded_at = time
 
 
 @inner
@@ -92,30 +128,3 @@ def came_together(arrival: Arrival, time: float, seen: float) -> bool:
 def waited_s(aircraft: Aircraft, seq: int) -> float:
     """From a numbered message's time until it came. A later one stands in for an old one."""
     return aircraft.waits[seq % len(aircraft.waits)] * _WAIT_STEP_S
-
-
-@inner
-def report(
-    arrival: Arrival,
-    time: float,
-    waited_s: float,
-    passed: bool,
-    queued: bool,
-    now: float,
-    table: Rows[Stale],
-) -> None:
-    """Tell learning that this is a copy of a message that was sent at `time`.
-
-    A receiver has a few rows. Whom it shares them with changes each second.
-    """
-    reception = arrival.reception
-    if not reception.flags & HEARSAY:
-        receiver, aircraft = int(np.int64(reception.receiver)), int(np.int64(reception.head))
-        first = receiver * _ROWS_EACH
-        first += first // len(table) * int(now) * 1021
-        stale = table[(first + aircraft % _ROWS_EACH) % len(table)]
-        stale.receiver, stale.aircraft, stale.passed = receiver, aircraft & 0xFFFFFF, passed
-        stale.age_s, stale.waited_s, stale.told = arrival.sent - time, waited_s, True
-        stale.queued = queued
-        reading_s = clock_seconds(reception.clock, reception.flags | CLOCKED)
-        stale.zero_at = time - reading_s if reception.clock else math.nan

@@ -1,44 +1,71 @@
-"""Which feeds are steadily seconds behind, from the old bytes that they bring of several aircraft.
+"""How far behind the feeds are that no tie dates, by when others had the same messages.
 
-Their copies never come together with a prompt feed's, so `delays` cannot see it. What is learned
-here dates no copy: once the feed had caught up, it would make late every message that it heard.
+Their copies come after those messages have closed, so `delays` cannot see it. A delay that no
+counter measures may change at any time, so such a feed's dates are only rough.
 """
 
 from typing import Final
 
 import numpy as np
 
-from skywatch.base.jit import Array
-from skywatch.base.records import runs
-from skywatch.core.engine.samples import Samples
-from skywatch.core.intake.records import BACKLOG, HEARSAY
+from skywatch.base.jit import Array, Record, inner, kernel
 
-_FEWEST_AIRCRAFT: Final = 2  # one alone may be a replay, which only this receiver hears
-_LEAST_S: Final = 1.0
-_HELD_ROUNDS, _MOST_ROUNDS = 20, 120
+LATENESS: Final = np.dtype(
+    [
+        ("most_s", "f8"),  # among the copies compared since the last estimate
+        ("second_s", "f8"),  # of another aircraft, since one alone may be a replay
+        ("estimate_s", "f8"),
+        ("before_s", "f8"),  # the estimate before that
+        ("spread_s", "f8"),
+        ("behind_until", "f8"),
+        ("most_by", "u4"),
+        ("copies", "i4"),
+    ],
+    align=True,
+)
 
+LEAST_S: Final = 1.8
+"""A feed with less delay is not behind."""
 
-def note_caught_up(rounds_left: Array, samples: Samples, radios: Array) -> None:
-    """A feed has, if its copy has come together with that of one that is not behind."""
-    if rounds_left.any():
-        messages = samples.messages
-        copies = samples.copies[runs(messages["first"], messages["count"])]
-        message = np.repeat(np.arange(len(messages)), messages["count"])
-        live = copies["flags"] & (BACKLOG | HEARSAY) == 0
-        prompt = live & (radios["behind_s"][copies["receiver"]] == 0.0)
-        rounds_left[copies["receiver"][live & np.isin(message, message[prompt])]] //= 2
-
-
-def end_round(rounds_left: Array, stale: Array, radios: Array) -> None:
-    """Each round that shows it makes it last longer, so one stall is soon forgotten."""
-    stale = stale.compress(stale["passed"] & (stale["age_s"] > _LEAST_S))
-    pairs = np.unique(stale["receiver"].astype(np.int64) << 32 | stale["aircraft"])
-    shown = np.bincount(pairs >> 32, minlength=len(radios)) >= _FEWEST_AIRCRAFT
-    oldest_s = np.zeros(len(radios), np.float32)
-    np.maximum.at(oldest_s, stale["receiver"], np.ceil(stale["age_s"]))
-    rounds_left[:] = np.clip(rounds_left + np.where(shown, _HELD_ROUNDS, -1), 0, _MOST_ROUNDS)
-    radios["behind_s"] = np.where(shown, oldest_s, radios["behind_s"] * (rounds_left > 0))
+_ENOUGH_COPIES: Final = 4
+_HELD_S: Final = 10.0
+_LEAST_SPREAD_S, _MOST_SPREAD_S, _FADE = 0.3, 2.0, 0.8
 
 
-def start(radios: Array) -> Array:
-    return np.where(radios["behind_s"] > 0.0, _HELD_ROUNDS, 0)
+@inner
+def note(lateness: Record, late_s: float, aircraft: int) -> None:
+    lateness.copies += 1
+    if aircraft != lateness.most_by:
+        lateness.second_s = max(lateness.second_s, min(late_s, lateness.most_s))
+    if late_s > lateness.most_s:
+        lateness.most_s, lateness.most_by = late_s, aircraft
+
+
+@kernel
+def end_round(feeds: Array, radios: Array, now: float) -> None:
+    """The fastest hearer of a message may be slow too, so the greatest lateness is the truest."""
+    for row, feed in enumerate(feeds):
+        radio = radios[row]
+        if radio.behind_s and not feed.behind_until:  # from before a failover
+            feed.estimate_s = feed.before_s = radio.delay_s
+            feed.spread_s = _MOST_SPREAD_S
+            feed.behind_until = now + _HELD_S
+        if feed.second_s > LEAST_S or feed.copies >= _ENOUGH_COPIES:
+            moved_s = max(abs(feed.second_s - feed.estimate_s), _FADE * feed.spread_s)
+            feed.spread_s = min(max(moved_s, _LEAST_SPREAD_S), _MOST_SPREAD_S)
+            feed.before_s, feed.estimate_s = feed.estimate_s or feed.second_s, feed.second_s
+            feed.most_s = feed.second_s = feed.copies = feed.most_by = 0
+        if radio.zero:
+            feed.estimate_s = radio.behind_s = 0.0
+        elif feed.estimate_s > LEAST_S:
+            feed.behind_until = now + _HELD_S
+            radio.behind_s = max(radio.behind_s, np.ceil(feed.estimate_s))
+        elif now > feed.behind_until:
+            radio.behind_s = 0.0
+
+
+def replace_delays(feeds: Array, radios: Array) -> None:
+    rows = np.flatnonzero(radios["behind_s"])
+    radios["delay_s"][rows] = np.minimum(feeds["estimate_s"], feeds["before_s"])[rows]
+    radios["delay_spread_s"][rows] = feeds["spread_s"][rows]
+    radios["floor"][rows], radios["connection"][rows] = np.nan, -1

@@ -6,7 +6,7 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.judging.fingerprint.crowd import crowd_of
 from skywatch.core.engine.judging.fingerprint.tally import TALLY
-from skywatch.core.engine.samples import FOR_LATE, OUTVOTED, SLOW_S, STALE, Training
+from skywatch.core.engine.samples import FOR_LATE, OUTVOTED, SLOW_S, Training
 from skywatch.core.learning.radios import (
     behind,
     delays,
@@ -31,8 +31,7 @@ class RadioCalibrator:
         self._radios = radios.copy()
         self._published = radios
         self._delays = delays.start(radios)
-        self._behind = behind.start(radios)
-        self._zeros = np.zeros(len(radios), zeros.ZERO)
+        self._zeros = zeros.Zeros(radios)
         self._gains = gains.start(radios)
         self._health = health.start(radios)
         self._identity = identity.start(sites.places[: len(radios)], radios)
@@ -42,7 +41,6 @@ class RadioCalibrator:
         self._on_probation = np.flatnonzero(radios["state"] == RadioState.PROBATION)
         self._tallies: list[Array] = []
         self._outvoted: list[Array] = []
-        self._stale: list[Array] = []
         self._latest: tuple[Model, Array] | None = None
         self.add_sites(sites)
 
@@ -52,8 +50,7 @@ class RadioCalibrator:
         self._identity = np.append(self._identity, identities)
         self._radios = np.append(self._radios, added)
         self._delays = np.append(self._delays, delays.start(added))
-        self._behind = np.append(self._behind, behind.start(added))
-        self._zeros = np.append(self._zeros, np.zeros(len(added), zeros.ZERO))
+        self._zeros.add(added)
         self._gains = np.append(self._gains, gains.start(added))
         self._health = np.append(self._health, health.start(added))
         self._steps = np.append(self._steps, np.zeros(len(added), steps.STEP))
@@ -64,7 +61,7 @@ class RadioCalibrator:
         delays.compare(
             self._delays, messages.compress(messages["standing"] & FOR_LATE == 0), copies
         )
-        behind.note_caught_up(self._behind, training.settled, self._radios)
+        self._zeros.note(training.copies)
         steps.note(self._steps, *training.prompt, False)
         steps.note(self._steps, *training.settled, True)
         identity.note(self._identity, *training.prompt, model.zones)
@@ -72,7 +69,6 @@ class RadioCalibrator:
         self._hearings.note(training.prompt)
         self._tallies.append(training.tallies)
         self._outvoted.append(training.outvoted)
-        self._stale.append(training.stale)
         self._latest = model, spans
 
     def set_probation(self, rows: Array) -> None:
@@ -92,10 +88,7 @@ class RadioCalibrator:
     def publish(self, now: float) -> Array:
         """Call this about once a second."""
         radios = self._radios
-        delays.end_round(self._delays, radios)
-        stale, self._stale = join(self._stale, STALE), []
-        behind.end_round(self._behind, stale, radios)
-        zeros.end_round(self._zeros, stale, radios, now)
+        delays.end_round(self._delays, radios, self._zeros.end_round(radios, now))
         steps.end_round(self._steps)
         self._steps["slow"] = radios["delay_s"] > SLOW_S
         stepped = np.flatnonzero(~np.isnan(self._steps["step_db"]))
@@ -113,7 +106,8 @@ class RadioCalibrator:
         radios["state"][self._on_probation] = RadioState.PROBATION
         published = radios.copy()
         published["gain_db"][self._steps["idle"]] = np.nan
-        zeros.replace_delays(self._zeros, published)
+        behind.replace_delays(self._zeros.lateness, published)
+        delays.leave_to_zeros(published)
         round_radios(published, self._published)
         self._published = published
         return published

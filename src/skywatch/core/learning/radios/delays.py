@@ -10,6 +10,8 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.engine.samples import FASTEST_S, SLOW_S
+from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, HEARSAY
 from skywatch.core.model import paths
 
@@ -23,8 +25,8 @@ DELAY: Final = np.dtype(
     align=True,
 )
 
-_FASTEST_S: Final = 0.03
-"""Only differences can be measured, so the fastest feeds are taken to be this late."""
+_TIED_SPREAD_S: Final = 0.05
+_QUEUED_SPREAD_S: Final = 0.08
 _ENOUGH_COPIES: Final = 6
 _TRIAL_COPIES: Final = 4
 _TRIAL_SPREAD_S: Final = 0.6
@@ -42,20 +44,46 @@ def start(radios: Array) -> Array:
     return delays
 
 
-def end_round(delays: Array, radios: Array) -> None:
-    """Learn from the copies compared since the last round, and write the result to `radios`."""
+def end_round(delays: Array, radios: Array, tied: Array) -> None:
+    """Learn from the copies compared since the last round, and write the result to `radios`.
+
+    The PATHs of `tied` counters overrule it.
+    """
     _step(delays)
-    delays["redated"] = radios["zero_until"] > 0.0
+    delays["redated"] = (radios["queued"] != 0) | (radios["behind_s"] > 0.0)
     known = (delays["copies"] >= _ENOUGH_COPIES) & (delays["rounds"] >= 2)
     known |= np.isfinite(radios["delay_spread_s"])
     if known.any():
         learned = delays["delay_s"][known]
         fastest_s = np.partition(learned, len(learned) // 20)[len(learned) // 20]
-        delays["delay_s"][known] += _FASTEST_S - fastest_s
+        delays["delay_s"][known] += FASTEST_S - max(fastest_s, -LIVE_S)
+    _correct(delays, known, radios, tied)
     radios["delay_s"] = np.maximum(delays["delay_s"], 0.0) * known
     radios["delay_spread_s"] = np.where(known, delays["spread_s"], np.inf)
     radios["floor"] = np.where(known, delays["floor"], np.nan)
     radios["connection"] = np.where(known, delays["connection"], paths.ANY_CONNECTION)
+
+
+@kernel
+def _correct(delays: Array, known: Array, radios: Array, tied: Array) -> None:
+    for path in tied:
+        feed, delay_s = delays[path.receiver], path.floor - radios[path.receiver].zero
+        if known[path.receiver]:
+            detour_s = paths.detour_s(feed, path.connection, path.floor)
+            right = abs(feed.delay_s + detour_s - delay_s) < paths.SAME_FLOOR_S
+        else:
+            right = delay_s < SLOW_S
+        if not right and -paths.SAME_FLOOR_S < delay_s < LIVE_S:
+            feed.floor, feed.connection, feed.delay_s = path.floor, path.connection, delay_s
+            feed.spread_s = feed.spread_s if known[path.receiver] else _TIED_SPREAD_S
+            known[path.receiver] = True
+
+
+def leave_to_zeros(radios: Array) -> None:
+    """A queued feed's zero takes in its delay, on any path. But its counter may step unseen."""
+    rows = np.flatnonzero(radios["queued"])
+    radios["delay_s"][rows], radios["delay_spread_s"][rows] = 0.0, _QUEUED_SPREAD_S
+    radios["floor"][rows], radios["connection"][rows] = np.nan, paths.ANY_CONNECTION
 
 
 @kernel

@@ -121,17 +121,19 @@ def after_seq(gap: Gap) -> int:
 
 
 @inner
-def is_in_doubt(gap: Gap, aircraft: Aircraft, message: Message) -> bool:
+def is_in_doubt(gap: Gap, aircraft: Aircraft, message: Message, feeds: Rows[Feed]) -> bool:
     """It or those around it may be misdated. Or it has no time, and a later gap has room for it.
 
     It may then be a claim that had stepped back along the path.
     """
     if is_adrift(aircraft, gap.time) or is_led_by_slow_feeds(aircraft, gap.time):
         return True
-    if not gap.on_path and gap.time < aircraft.leapt_at:
+    if gap.time < aircraft.bounded_at or (not gap.on_path and gap.time < aircraft.leapt_at):
         return True
+    if not gap.on_path and message.witness != NONE and feeds[message.witness].queued:
+        return True  # its zero may have moved since the others were dated
     undated = gap.on_path and message.spread_s >= UNKNOWN_AGE_S
-    unsteady = message.footing != Footing.STEADY.value
+    unsteady = message.footing < Footing.STEADY.value
     return unsteady or (undated and _doubt_s(gap, message.claim.time) > 0.0)
 
 

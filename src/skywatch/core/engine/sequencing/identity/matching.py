@@ -14,7 +14,7 @@ from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing import precedence, redating, tags
 from skywatch.core.engine.sequencing.context import Sky, Tick, Work
-from skywatch.core.engine.sequencing.dating import Arrival
+from skywatch.core.engine.sequencing.dating import Arrival, is_tied
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import Entry
 from skywatch.core.engine.sequencing.identity import (
@@ -27,14 +27,13 @@ from skywatch.core.engine.sequencing.identity import (
 )
 from skywatch.core.engine.sequencing.identity.registers import Register
 from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
-from skywatch.core.engine.sequencing.identity.returning import AGAIN, BEHIND, UNTOLD
+from skywatch.core.engine.sequencing.identity.returning import AGAIN, UNTOLD
 from skywatch.core.engine.sequencing.records import (
     NONE,
     SETTLE_S,
     SURE_S,
     UNKNOWN_AGE_S,
     Aircraft,
-    Footing,
     Message,
     bit_of,
     is_adrift,
@@ -44,7 +43,6 @@ from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
 
 _MOST_RECALLED = memos.MOST_AT_ONCE // 3
-_GOING_ON_S = 1.0
 
 
 @inner
@@ -63,7 +61,7 @@ def plain_match(aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick) -> t
     own = tags.own_copy(sky, message, reception, tick.feeds)
     if not _is_copy(aircraft, message, own, sky, arrival, tick):
         return NONE, NONE
-    if repeating and message.third == NONE:
+    if message.third == NONE and (repeating or _is_late(aircraft, arrival)):
         _note_counter(_register(sky, reception, tick.now), reception)
     return index, own
 
@@ -95,14 +93,15 @@ def match(
                 earlier = _counter_before(register, aircraft, reception, found[0])
             plain = not (every or earlier)
             if plain and not count:
-                if repeating:
+                if repeating or _is_late(aircraft, arrival):
                     _note_counter(register, reception)
                 return NONE, NONE, False
             once = plain and count == 1 and not recurrence.covers(aircraft, found[0].time)
             if once and _is_further_copy(register, aircraft, sky, arrival, found[0], tick, work):
                 if found[0].seq and found[0].seq == aircraft.last_seq:
                     precedence.note_further_copy(aircraft, reception)
-                if repeating or (resumed and found[0].time > aircraft.last_time - SETTLE_S):
+                unsettled = resumed and found[0].time > aircraft.last_time - SETTLE_S
+                if repeating or unsettled or not found[0].seq:
                     _note_counter(register, reception)
                 return SURPLUS, NONE, False
             repeats.begin_with_closed(register, found[:count])
@@ -121,18 +120,15 @@ def _is_further_copy(
     tick: Tick,
     work: Work,
 ) -> bool:
-    """Of the one closed message that had its bytes. If so, learning may be told."""
+    """Of the one closed message that had its bytes."""
     reception, sent, spread_s = arrival
     step, waited_s = UNTOLD, redating.waited_s(aircraft, entry.seq) * (entry.seq != 0)
     together = entry.seq != 0 and redating.came_together(arrival, entry.time, entry.time + waited_s)
     if spread_s < UNKNOWN_AGE_S and not together:
         step = returning.weigh(aircraft, sky, arrival, entry.time, tick, work)
-    if step != AGAIN and entry.seq and reception.receiver < len(tick.feeds):
-        passed = _is_passed(aircraft, arrival, entry, step)
-        if passed or tick.feeds[reception.receiver].footing == Footing.BEHIND.value:
-            redating.report(arrival, entry.time, waited_s, passed, False, tick.now, work.stale)
     if together or step == AGAIN or (step == UNTOLD and _is_elsewhen(arrival, entry)):
-        if not (together or redating.may_be_misdated(aircraft, sent, entry.time)):
+        unsure = redating.may_be_misdated(aircraft, sent, entry.time)
+        if not (together or (unsure and not is_tied(arrival, tick.feeds))):
             return False
         _note_counter(register, reception)  # so that a loop shows in its next lap
     return True
@@ -145,17 +141,14 @@ def _register(sky: Sky, reception: Record, now: float) -> Register:
 
 
 @inner
-def _is_repeated(reception: Record) -> bool:
-    """Whether its connection has counted a repeat."""
-    return reception.flags >= TURN and not reception.flags & HEARSAY
+def _is_late(aircraft: Aircraft, arrival: Arrival) -> bool:
+    return arrival.sent < aircraft.last_time and arrival.reception.flags & BACKLOG != 0
 
 
 @inner
-def _is_passed(aircraft: Aircraft, arrival: Arrival, entry: Entry, step: int) -> bool:
-    """Whether other feeds have the aircraft well beyond this message."""
-    going_on = arrival.reception.server_time < aircraft.latest_seen + _GOING_ON_S
-    beyond = aircraft.last_seq > entry.seq + 1 and arrival.spread_s < UNKNOWN_AGE_S
-    return bool(beyond and (going_on or step == BEHIND))
+def _is_repeated(reception: Record) -> bool:
+    """Whether its connection has counted a repeat."""
+    return reception.flags >= TURN and not reception.flags & HEARSAY
 
 
 @inner
@@ -170,8 +163,9 @@ def _is_elsewhen(arrival: Arrival, entry: Entry) -> bool:
 def _note_counter(register: Register, reception: Record) -> None:
     """A receiver that changes node starts its turns again, and only its counter shows a repeat.
 
-    That is worth remembering for the first witnesses of an aircraft that repeats itself, and for
-    messages that would still be open but for a change of engine.
+    That is worth remembering for the first witnesses of an aircraft that repeats itself, for
+    messages that would still be open but for a change of engine, and for late ones, whose times
+    history does not keep.
     """
     if reception.clock and not reception.flags & HEARSAY:
         registers.note_first_counter(register, reception.receiver, reception.clock & 0xFFFF_FFFF)
@@ -181,7 +175,7 @@ def _note_counter(register: Register, reception: Record) -> None:
 def _other_counter(register: Register, aircraft: Aircraft, reception: Record) -> int:
     """At which this receiver heard these bytes before, or 0."""
     noted = aircraft.registered_until or aircraft.behind_at or not aircraft.generations
-    if reception.flags & HEARSAY or not reception.clock or not noted:
+    if reception.flags & HEARSAY or not reception.clock or not (noted or aircraft.late_verdicts):
         return 0
     return registers.other_counter(register, reception)
 
@@ -195,10 +189,11 @@ def _counter_before(register: Register, aircraft: Aircraft, reception: Record, e
     """
     lately = entry.seq != 0 and entry.time > aircraft.last_time - SETTLE_S
     in_order = aircraft.last_spread_s < SURE_S and not is_adrift(aircraft, entry.time)
+    in_order &= aircraft.bounded_at < entry.time
     for copy in aircraft.last_copies[: aircraft.last_count * (lately and in_order)]:
         own = copy.receiver == reception.receiver and not (copy.flags | reception.flags) & HEARSAY
         counted_s = clock_seconds(reception.clock, copy.flags) - copy.reading_s
-        if own and 1.5 * SAME_S < counted_s < SETTLE_S:
+        if own and copy.heard > entry.time - SAME_S and 1.5 * SAME_S < counted_s < SETTLE_S:
             counter = int(np.int64(copy.counter))
             registers.note_first_counter(register, reception.receiver, counter)
             return counter

@@ -10,8 +10,9 @@ from typing import Final
 from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
-from skywatch.core.engine.sequencing.context import Sky
+from skywatch.core.engine.sequencing.context import Feed, Sky
 from skywatch.core.engine.sequencing.records import SETTLE_S, Aircraft
+from skywatch.core.engine.sequencing.redating import lag_by_zero
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY
 
@@ -32,8 +33,8 @@ def covers(aircraft: Aircraft, time: float) -> bool:
 
 
 @inner
-def date_backlog(aircraft: Aircraft, sky: Sky, reception: Record) -> None:
-    """Date an undated copy by one of its receiver's, if their counters put it within the span.
+def date_backlog(aircraft: Aircraft, sky: Sky, reception: Record, feed: Feed) -> None:
+    """Date an undated copy by one of its receiver's or by its zero, if that puts it in the span.
 
     The counter may have restarted in between, but would hardly then give such a time.
     """
@@ -44,6 +45,10 @@ def date_backlog(aircraft: Aircraft, sky: Sky, reception: Record) -> None:
             message = sky.messages[index]
             index, first = message.older, message.copies
             _count_from(sky.copies[first : first + message.count], aircraft, reception)
+        lag_s, flags = lag_by_zero(reception, feed)
+        heard = min(reception.server_time - lag_s, aircraft.last_time)
+        if not reception.flags & CLOCKED and lag_s > 0.0 and covers(aircraft, heard):
+            reception.lag_s, reception.flags = lag_s, flags
 
 
 @inner

@@ -19,7 +19,7 @@ from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing import redating
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Tick, Work
-from skywatch.core.engine.sequencing.dating import Arrival
+from skywatch.core.engine.sequencing.dating import Arrival, is_tied
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import memos, recurrence, timings
 from skywatch.core.engine.sequencing.position import cpr
@@ -49,6 +49,11 @@ def weigh(
     if sent <= latest + SETTLE_S:
         return UNTOLD
     if sent > latest + chains.KEPT_S:
+        return AGAIN
+    # One counter's word for a backlog is not enough, since it may have stepped meanwhile.
+    likely = not reception.flags & BACKLOG or recurrence.covers(aircraft, latest)
+    if likely and is_tied(arrival, tick.feeds):
+        recurrence.extend(aircraft, latest, sent)
         return AGAIN
     if _is_behind(aircraft, sky, arrival, latest, tick, work):
         return BEHIND

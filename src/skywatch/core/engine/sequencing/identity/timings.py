@@ -11,6 +11,7 @@ from skywatch.base.jit import Array, Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing.context import Tick
+from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S
 from skywatch.core.engine.sequencing.records import Message
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import CLOCKED, HEARSAY
@@ -40,9 +41,13 @@ def apart_s(
 
     They also agree if the earlier copy's clock has just jumped back, but then that one seems slow.
     A step forward can hide, so an aircraft that is not yet `repeating` needs a whole interval.
+    In a queue any step can, so there it needs a count.
     """
     least_s = 1.5 * SAME_S if repeating else _LEAST_INTERVAL_S
     reading_s, agreeing = clock_seconds(reception.clock, reception.flags), 0
+    queued = reception.lag_s > LONGEST_BATCH_S or (
+        reception.receiver < len(tick.feeds) and tick.feeds[reception.receiver].queued
+    )
     voters = min(message.count, _VOTERS) * (reception.flags & (CLOCKED | HEARSAY) == CLOCKED)
     for copy in copies[message.copies : message.copies + voters]:
         if copy.flags & (CLOCKED | HEARSAY) == CLOCKED:
@@ -51,7 +56,7 @@ def apart_s(
                 return 0.0
             if abs(step_s) > least_s and abs(_served_s(copy, reception, tick) - step_s) < _AGREED_S:
                 if step_s > 0.0:
-                    agreeing += 1 + (copy.lag_s < SAME_S)
+                    agreeing += (1 + (copy.lag_s < SAME_S)) * (repeating or not queued)
                 else:
                     agreeing += 2 * (reception.lag_s < SAME_S)
     return math.inf if agreeing > 1 else float(abs(sent - message.claim.time))

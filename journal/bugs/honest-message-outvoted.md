@@ -1,0 +1,15 @@
+# Honest messages were outvoted beside feeds with no counter
+
+Found by an independent test with slow second paths: 63 of 8,159. Its script was lost. Three worlds of mixed faults had 6, 6 and 4, of about 9,000 each.
+
+**Cause.** A message with one or two witnesses is contested if the crowd's is within 0.25 s of it. But a feed with no counter can put either time out by a whole beat.
+
+**Cure**, in `outvoting.collides`. Unless counters dated both, two messages whose places are a beat apart do not collide. Those three worlds now have none.
+
+**Open.** A few are left while feeds are seconds behind. [The figures](../one-owner-of-dates.md) have them.
+
+**Nearby.** Two feeders' claim on the crowd's own track could make the crowd's next message late, as if it were a second transmitter's. That now takes calibrated counters.
+It could also outvote an honest message that their earlier ones had crowded out, before its third copy came. It now waits too.
+test_no_veto.py had passed by 10 ms, and showed both when learned delays moved.
+
+Tests: tests/core/engine/test_mixed_faults.py, where what is open is an expected failure.

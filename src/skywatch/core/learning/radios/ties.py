@@ -1,0 +1,300 @@
+"""Which counters are tied, by the messages that they share, however late each copy comes.
+
+Two receivers hear one sending within 2 ms, so its copies show how their counters differ. No date
+that the engine gave enters here, so a wrong one cannot vouch for itself.
+
+- A pair is *tied* by three messages in a row that agree, of two aircraft.
+- An aircraft that repeats its bytes makes and breaks no tie: two receivers may hear different laps.
+- A counter is *upset* when two aircraft in a row break its ties. That voids all that it said
+  before.
+- A message's first arrival bounds the zeros of the tied counters that heard it.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.engine.sequencing.records import bit_of
+from skywatch.core.intake.clock import clock_seconds
+from skywatch.core.intake.frames import hash_of
+from skywatch.core.intake.lag import LIVE_S
+from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
+from skywatch.core.intake.repeats import SAME_S
+from skywatch.core.learning.radios import behind
+from skywatch.core.model.radios import is_set_aside
+
+ENOUGH: Final = 3
+"""Messages that tie a pair."""
+
+_AGREED_S: Final = 0.004
+_APART_RATE: Final = 300e-6  # at which two crystals can part
+_REMEMBERED_S: Final = 600.0
+_TAKES_OVER_S: Final = 0.7
+
+_ANCHOR: Final = np.dtype(
+    [
+        ("reading_s", "f8"),
+        ("seen", "f8"),
+        ("receiver", "i4"),
+        ("lag_s", "f4"),
+        ("connection", "u2"),
+        ("held", "?"),
+    ],
+    align=True,
+)
+"""A copy that later ones are compared with."""
+_MESSAGE: Final = np.dtype(
+    [
+        ("key", "i8"),
+        ("seen", "f8"),  # its first arrival
+        ("sent", "f8"),  # the earliest time that an arrival, a zero or two lags have given
+        ("boldest", "f8"),  # and that one lag has
+        ("hearers", "i8"),  # `bit_of` each
+        ("first", _ANCHOR),  # of its copies with a counter
+        ("latest", _ANCHOR),
+        ("untied", _ANCHOR),  # the latest that no zero dated
+    ],
+    align=True,
+)
+_PAIR: Final = np.dtype(
+    [
+        ("apart_s", "f8"),  # the zero of `two`, less that of `one`
+        ("seen_one", "f8"),  # when their copies of the last message that agreed came
+        ("seen_two", "f8"),
+        ("one", "i4"),
+        ("two", "i4"),
+        ("agreed", "i2"),
+        ("broken", "i2"),  # by the messages since then
+        ("aircraft", "u4"),  # of the first that did
+    ],
+    align=True,
+)
+COUNTER: Final = np.dtype(
+    [
+        ("upset_at", "f8"),  # server time of the copy that showed a new run; 0 if none has
+        ("missed_at", "f8"),  # of the first copy that broke a tie since one held; or 0
+        ("bound", "f8"),  # its zero is no later, by the arrivals of two aircraft's messages
+        ("lowest", "f8"),  # the same by one, which is `lowest_by`
+        ("fresh", "f8"),  # the same by recent arrivals alone
+        ("seen", "f8"),  # its leading connection's last copy
+        ("reading_s", "f8"),
+        ("proven", _ANCHOR),  # the last that bore out a tie, which shows the receiver's path
+        ("late", behind.LATENESS),
+        ("leading", "i4"),
+        ("missed_by", "u4"),
+        ("lowest_by", "u4"),
+    ],
+    align=True,
+)
+
+
+def new_counters(count: int) -> Array:
+    counters = np.zeros(count, COUNTER)
+    counters["bound"] = counters["lowest"] = counters["fresh"] = np.inf
+    return counters
+
+
+class Ties:
+    """Its tables are by hash, and a row that is overwritten is only learned again."""
+
+    def __init__(self, receivers: int) -> None:
+        self.receivers = receivers
+        rows = 1 << receivers.bit_length()
+        self._messages = np.zeros(min(max(rows << 9, 1 << 16), 1 << 20), _MESSAGE)
+        self._repeating_until = np.zeros(1 << 16)
+        self.pairs = np.zeros(max(rows << 5, 1 << 13), _PAIR)
+
+    def note(self, copies: Array, counters: Array, radios: Array) -> None:
+        """Take in sampled RECEPTIONs, as intake gave them."""
+        copies = copies.take(np.lexsort((copies["id"], copies["server_time"])))
+        _note(copies, counters, radios, self._messages, self.pairs, self._repeating_until)
+
+
+@inner
+def holds(pair: Record, counters: Array) -> bool:
+    """Whether it is tied, and neither counter has been upset since."""
+    one, two = counters[pair.one], counters[pair.two]
+    current = pair.seen_one >= one.upset_at and pair.seen_two >= two.upset_at
+    return bool(pair.agreed >= ENOUGH and current)
+
+
+@kernel
+def _note(
+    copies: Array, counters: Array, radios: Array, messages: Array, pairs: Array, repeating: Array
+) -> None:
+    for copy in copies:
+        if copy.flags & HEARSAY:
+            continue
+        aircraft, seen, radio = copy.head & 0xFFFFFF, copy.server_time, radios[copy.receiver]
+        message, place = _message_of(messages, copy), aircraft % (len(repeating) - 1)
+        reading_s, aside = clock_seconds(copy.clock, copy.flags), is_set_aside(radio)
+        if not aside and _is_repeat(message, copy, reading_s):
+            repeating[place] = seen + _REMEMBERED_S
+        once, counter = seen > repeating[place], counters[copy.receiver]
+        message.seen = min(message.seen, seen)
+        tied = False
+        if copy.flags & CLOCKED and _leads(counter, copy, reading_s):
+            tied = _share(message, copy, reading_s, once, counters, pairs)
+            if not aside:
+                _hold(message.latest if message.first.held else message.first, copy, reading_s)
+        if once and copy.flags & (BACKLOG | CLOCKED) != BACKLOG:
+            _time(message, copy, reading_s, radio, counters, tied)
+
+
+@inner
+def _message_of(messages: Array, copy: Record) -> Record:
+    key = hash_of(int(np.int64(copy.head)), int(np.int64(copy.body)))
+    message = messages[key >> 32 & len(messages) - 1]
+    if message.key != key or copy.server_time > message.seen + _REMEMBERED_S:
+        message.key, message.hearers = key, 0
+        message.seen = message.sent = message.boldest = copy.server_time
+        message.first.held = message.latest.held = message.untied.held = False
+    return message
+
+
+@inner
+def _time(
+    message: Record, copy: Record, reading_s: float, radio: Record, counters: Array, tied: bool
+) -> None:
+    """Compare a receiver's first copy with the message's time."""
+    bit, aircraft = bit_of(int(np.int64(copy.receiver))), copy.head & 0xFFFFFF
+    if message.hearers & bit:
+        return
+    message.hearers |= bit
+    sent, untied = copy.server_time - copy.lag_s, message.untied
+    zeroed = radio.zero != 0.0 and radio.zero_since >= counters[copy.receiver].upset_at
+    sure = zeroed and (tied or radio.queued) and radio.zero + reading_s < copy.server_time
+    if sure:
+        sent = radio.zero + reading_s
+        if untied.held:
+            behind.note(counters[untied.receiver].late, untied.seen - untied.lag_s - sent, aircraft)
+    elif not (zeroed and copy.clock):
+        behind.note(counters[copy.receiver].late, sent - message.sent, aircraft)
+        _hold(untied, copy, reading_s)
+    if not is_set_aside(radio):
+        message.sent = min(message.sent, sent if sure else max(sent, message.boldest))
+        message.boldest = min(message.boldest, sent)
+
+
+@inner
+def _hold(anchor: Record, copy: Record, reading_s: float) -> None:
+    anchor.reading_s, anchor.seen, anchor.lag_s = reading_s, copy.server_time, copy.lag_s
+    anchor.receiver, anchor.connection, anchor.held = copy.receiver, copy.connection, True
+
+
+@inner
+def _shows_path(counter: Record, connection: int, seen: float) -> bool:
+    """Of two connections that are as fast, one keeps its place."""
+    proven = counter.proven
+    return bool(seen > proven.seen + (connection != proven.connection) * _TAKES_OVER_S)
+
+
+@inner
+def _is_repeat(message: Record, copy: Record, reading_s: float) -> bool:
+    found = copy.flags >= TURN
+    for anchor in (message.first, message.latest, message.untied):
+        if anchor.held and anchor.receiver == copy.receiver:
+            found |= abs(reading_s - anchor.reading_s) > SAME_S
+            again = anchor.connection == copy.connection and copy.server_time > anchor.seen + LIVE_S
+            found |= again and not copy.clock
+    return bool(found)
+
+
+@inner
+def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
+    """A slower connection would tell of a step a second time, and of the run before it."""
+    own = copy.connection == counter.leading and copy.server_time >= counter.seen
+    ahead = reading_s > counter.reading_s and copy.server_time >= counter.seen
+    if not (own or ahead or copy.server_time > counter.seen + LIVE_S):
+        return False
+    if own and reading_s < counter.reading_s - LIVE_S:
+        _upset(counter, copy.server_time)
+    counter.leading, counter.seen, counter.reading_s = copy.connection, copy.server_time, reading_s
+    return True
+
+
+@inner
+def _share(
+    message: Record, copy: Record, reading_s: float, once: bool, counters: Array, pairs: Array
+) -> bool:
+    """Returns whether it bore out a tie."""
+    counter, aircraft = counters[copy.receiver], copy.head & 0xFFFFFF
+    agreed = broken = 0
+    for place in range(2):
+        anchor = message.latest if place else message.first
+        other = counters[anchor.receiver]
+        if not anchor.held or anchor.receiver == copy.receiver or anchor.seen < other.upset_at:
+            continue
+        sign = _compare(pairs, counters, anchor, copy, reading_s, once)
+        if sign > 0:
+            seen = message.seen if once and not place else min(anchor.seen, copy.server_time)
+            _bound(counter, seen - reading_s, aircraft)
+            _bound(other, seen - anchor.reading_s, aircraft)
+            if anchor.seen >= other.missed_at:
+                other.missed_at = 0.0
+            if _shows_path(other, anchor.connection, anchor.seen):
+                other.proven = anchor
+        agreed, broken = agreed + (sign > 0), broken | (sign < 0) << place
+    if broken in (1, 2):  # if both are, this copy is to blame
+        anchor = message.latest if broken == 2 else message.first
+        _miss(counters[anchor.receiver], anchor.seen, aircraft)
+    if agreed:
+        counter.missed_at = 0.0
+        if _shows_path(counter, copy.connection, copy.server_time):
+            _hold(counter.proven, copy, reading_s)
+    elif broken:
+        _miss(counter, copy.server_time, aircraft)
+    return agreed > 0
+
+
+@inner
+def _compare(
+    pairs: Array, counters: Array, anchor: Record, copy: Record, reading_s: float, once: bool
+) -> int:
+    """1 if the two copies bear out a tie, -1 if they break one, and otherwise 0."""
+    one, two, apart_s = anchor.receiver, copy.receiver, anchor.reading_s - reading_s
+    seen_one, seen_two = anchor.seen, copy.server_time
+    if one > two:
+        one, two, apart_s, seen_one, seen_two = two, one, -apart_s, seen_two, seen_one
+    pair = pairs[hash_of(int(one), int(two)) >> 32 & len(pairs) - 1]
+    known, aircraft = (pair.one, pair.two) == (one, two), copy.head & 0xFFFFFF
+    held = known and holds(pair, counters)
+    elapsed_s = max(abs(seen_one - pair.seen_one), abs(seen_two - pair.seen_two))
+    agrees = known and abs(apart_s - pair.apart_s) < _AGREED_S + _APART_RATE * elapsed_s
+    if not once and not (agrees and pair.agreed >= ENOUGH):
+        return 0
+    if agrees:
+        if pair.agreed < ENOUGH - 1 or (pair.agreed < ENOUGH and aircraft != pair.aircraft):
+            pair.agreed += 1
+    elif held and pair.broken < ENOUGH:
+        pair.broken += 1
+        return -1
+    else:
+        pair.one, pair.two, pair.agreed, pair.aircraft = one, two, 1, aircraft
+    pair.apart_s, pair.seen_one, pair.seen_two, pair.broken = apart_s, seen_one, seen_two, 0
+    return int(pair.agreed >= ENOUGH)
+
+
+@inner
+def _bound(counter: Record, zero: float, aircraft: int) -> None:
+    counter.fresh = min(counter.fresh, zero)
+    if aircraft != counter.lowest_by:
+        counter.bound = min(counter.bound, max(zero, counter.lowest))
+    if zero < counter.lowest:
+        counter.lowest, counter.lowest_by = zero, aircraft
+
+
+@inner
+def _miss(counter: Record, seen: float, aircraft: int) -> None:
+    if not counter.missed_at:
+        counter.missed_at, counter.missed_by = seen, aircraft
+    elif aircraft != counter.missed_by:
+        _upset(counter, max(counter.missed_at, seen))
+
+
+@inner
+def _upset(counter: Record, seen: float) -> None:
+    counter.upset_at, counter.missed_at = seen, 0.0
+    counter.bound = counter.lowest = counter.fresh = math.inf

@@ -1,0 +1,29 @@
+"""Worlds of mixed faults, each of which broke the promises that are named beside it."""
+
+import pytest
+
+from tests.core.engine.mixtures import WRONG, Mixture, draw, run
+
+EXACT = "short", "twice", "spare repeat", "order", "after_seq", "false alert"
+BATCHING = Mixture(103, "none", 0.3, 20.0, 0.5, "some missing", "frozen", False, False)
+
+
+def still(bug, seed, promise):
+    mark = pytest.mark.xfail(reason=bug, strict=True, raises=AssertionError)
+    return pytest.param(draw(seed), [promise], marks=mark, id=bug)
+
+
+@pytest.mark.parametrize(
+    ("mixture", "promises"),
+    [
+        pytest.param(draw(24), EXACT, id="swinging and redialling"),
+        pytest.param(draw(11), ["short", "order"], id="loops heard late"),
+        pytest.param(draw(38), EXACT, id="never prompt"),
+        pytest.param(BATCHING, ["outvoted"], id="some have no counter"),
+        still("clock-step-second-seq", 12, "spare repeat"),
+        still("honest-message-outvoted", 39, "outvoted"),
+    ],
+)
+def test_mixed_faults_break_no_promise(mixture, promises):
+    db = run(mixture)
+    assert [name for name in promises if db.sql(WRONG[name]).fetchall()] == []
