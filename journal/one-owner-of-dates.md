@@ -6,14 +6,16 @@ that the engine had given, and they lapsed. So each redial or step made old copi
 **The design.** Scorers send the calibrator raw copies of some messages, picked by their bytes. It ties counters by those (`radios/ties.py`) and levels each group by first arrivals
 (`radios/zeros.py`). No date of the engine's enters. Intake's floors stay, for the first seconds and for feeds that share nothing.
 
-**The test.** `python -m benchmarks.mixed_faults FIRST LAST` draws lags, redials, second paths, steps, loops, cuts and failovers together. Seeds 1 to 40, on which it was developed, have 371,399 messages:
+**The test.** `python -m benchmarks.mixed_faults FIRST LAST` draws lags, redials, second paths, steps, loops, cuts and failovers together. It was developed on seeds 1 to 40 and 201 to 224.
+Seeds 301 to 330 were fresh, and have 274,481 messages:
 
-| | short of a verdict | judged twice | spare repeats | out of order | wrong `after_seq` | over 1 s out | late | clean | aircraft alerted |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| before | 194 | 143 | 455 | 16 | 29 | 1,678 | 34,291 | 148,150 | 373 |
-| after | 28 | 69 | 99 | 9 | 14 | 797 | 32,589 | 147,655 | 376 |
+| | short of a verdict | judged twice | spare repeats | out of order | wrong `after_seq` | over 1 s out | honest and outvoted | late | clean | aircraft alerted |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 97 | 45 | 75 | 17 | 28 | 614 | 62 | 18,262 | 118,698 | 188 |
+| after | 5 | 33 | 64 | 1 | 8 | 142 | 14 | 17,011 | 118,085 | 197 |
 
-Neither alerted an honest aircraft.
+Neither alerted an honest aircraft. Some seeds got worse: 324 went from 4 judged twice to 15, and from no wrong `after_seq` to 7; 308 from none judged twice to 6; and 312 lost 15% of its `clean` verdicts.
+Most of what is left comes with counters that step in a queue, or with feeds that have none. Not built: keeping every message's hearers, so that counting alone decides what is a repeat.
 
 **Cost.** Each sampled copy takes 48 bytes more on the bus, up to 4 MB a second from a shard.
 
@@ -23,3 +25,5 @@ Neither alerted an honest aircraft.
 - **Setting every delay from its zero.** Healthy worlds lost 1% of their `clean` verdicts. A zero now only corrects a delay that is wrong.
 - **Believing one feed's lag about who is behind.** Two radios under one UUID, 2 s apart, put 30 of 60 feeds behind. It now takes an arrival, a zero or two lags.
 - **Taking each shard's copies as they come.** A counter then seems to go back for every shard. They are sorted once a round.
+- **Bounding zeros by any copy's arrival.** After a failover nothing remembered which aircraft looped. We take it that an earlier lap's arrival then served for a later one's counters:
+  seed 209 dated the whole crowd 7 s early, and 1,839 verdicts with it. Now only the two tied copies' own arrivals count, and it misdates none.

@@ -19,8 +19,10 @@ def still(bug, seed, promise):
         pytest.param(draw(24), EXACT, id="swinging and redialling"),
         pytest.param(draw(11), ["short", "order"], id="loops heard late"),
         pytest.param(draw(38), EXACT, id="never prompt"),
+        pytest.param(draw(209), ["twice", "spare repeat", "misdated"], id="loops and a failover"),
         pytest.param(BATCHING, ["outvoted"], id="some have no counter"),
         still("clock-step-second-seq", 12, "spare repeat"),
+        still("slow-feed-second-seq", 209, "order"),
         still("honest-message-outvoted", 39, "outvoted"),
     ],
 )

@@ -7,7 +7,7 @@ that the engine gave enters here, so a wrong one cannot vouch for itself.
 - An aircraft that repeats its bytes makes and breaks no tie: two receivers may hear different laps.
 - A counter is *upset* when two aircraft in a row break its ties. That voids all that it said
   before.
-- A message's first arrival bounds the zeros of the tied counters that heard it.
+- The first of two tied copies to arrive bounds both zeros. Any other may be of an earlier lap.
 """
 
 import math
@@ -229,7 +229,7 @@ def _share(
             continue
         sign = _compare(pairs, counters, anchor, copy, reading_s, once)
         if sign > 0:
-            seen = message.seen if once and not place else min(anchor.seen, copy.server_time)
+            seen = min(anchor.seen, copy.server_time)
             _bound(counter, seen - reading_s, aircraft)
             _bound(other, seen - anchor.reading_s, aircraft)
             if anchor.seen >= other.missed_at:
