@@ -32,7 +32,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
-- [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
 - [short-export-misses-named-id](short-export-misses-named-id.md): A short period's export could lack an id that a verdict names
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
 - [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
@@ -359,6 +358,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [second-rejoin-leaves-replica-deaf](second-rejoin-leaves-replica-deaf.md): A server that joined its lanes in two steps heard no leader in some
 - [second-remove-hangs](second-remove-hangs.md): A second `machines remove` hung for good
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
+- [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
 - [shared-address-called-wild](shared-address-called-wild.md): Honest aircraft that share an address were convicted of hopping
 - [shared-address-hides-spoof](shared-address-hides-spoof.md): A spoof on an address that two others share was missed
 - [shared-uuid-takes-turns](shared-uuid-takes-turns.md): Two stations with one UUID took turns, and were never quarantined

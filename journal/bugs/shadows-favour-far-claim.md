@@ -1,6 +1,6 @@
 # With no clocks, lasting shadows made a claim 109 km out clean
 
-Open: the first aircraft's causes are cured, but [fresh seeds](#on-fresh-seeds) of the same benchmark gave 3 in 10,000, from a drag-off. On the fingerprint, at most 1 in 10,000 messages 100 km out may be `clean`, over all the clockless worlds together.
+On the fingerprint, at most 1 in 10,000 messages 100 km out may be `clean`, over all the clockless worlds together.
 In `benchmarks/fingerprint_odds.py --seeds 6000 6001`, 85 of 213,606 were. All were of one aircraft, in a network that began with no model and had a lasting loss of 4 dB on every link.
 
 ## Causes
@@ -47,5 +47,20 @@ The easier 50 km bar is the likely cause: before, those 30 seeds had 1 such tall
 
 In `no-clocks`, seed 1000, 79.6% of honest messages were clean. A tally took 12.5 to 16.7 µs, against 12.1 to 15.2, on a busy machine.
 
+## The drag-off
+
+Its tallies showed a lead over the nearest rival that fell from 5.4 nats to under 1 as it was dragged. The mean over the ring stayed just above its bar.
+A lasting loss can keep a claim ahead, but cancels when the track is compared with its own past. So `clean` is now withheld once any 50 km rival is within 2 nats, and has made up half of the usual lead.
+
+| each on seeds 7000 and 7001 | clean 100 km out, of 208,355 | honest clean |
+| --- | --- | --- |
+| as it was | 64 | 43.0% |
+| a 50 km bar that rises with the share that lasts, our first guess | 64 | 40.3% |
+| withheld while the lead is halved | 29 | 40.1% |
+| and until it is back to three quarters | 0 | 39.0%, and a young coast missed its floor |
+| **that, only where over a fifth of the error lasts** | 0 | 40.9% |
+
+The rule was fitted to this one aircraft. Seeds 9100 to 9103 had none of 431,482 clean, with it or without, so they show only its cost: 39.9% of honest messages clean, for 42.3%. One in a million from 200 km is still unproven.
+
 Tests: seed 6000 of the first test in tests/core/engine/fingerprint/test_limits.py, and tests/core/learning/cells/test_lasting.py and test_learner.py.
-The drag-off, of seed 7000 with 2 dB, is the second test in test_limits.py, and is expected to fail.
+The drag-off, of seed 7000 with 2 dB, is the second test in test_limits.py.

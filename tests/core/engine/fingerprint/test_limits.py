@@ -28,7 +28,6 @@ def test_at_most_1_in_10000_is_clean_100_km_out_though_every_link_is_shadowed_fo
     assert stated == {("fingerprint", 50)}
 
 
-@pytest.mark.xfail(reason="shadows-favour-far-claim", strict=True, raises=AssertionError)
 def test_at_most_1_in_10000_is_clean_once_dragged_100_km_out():
     sky = dragged(7000, 2)
     sky.remove_clocks()

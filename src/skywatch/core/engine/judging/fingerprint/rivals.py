@@ -65,6 +65,7 @@ The model's own errors last too, so a slight lead does not become a large one by
 """
 _USUALLY_LASTING, _LEAD_PER_LASTING, _RECENT_PER_LASTING = 0.3, 3.5, 2.1
 """Where more of the error in a level lasts than that, less of it averages out."""
+_HARDLY_LASTING: Final = 0.2
 _RECENT_LEAD, _RECENT_DRAGGED, _RECENT_INNER = 1.4, 0.8, 2.0
 _CLEAN_PER_LASTING: Final = 0.6
 """What clean takes beyond that bar for each tally's weight, over a rival 100 km away."""
@@ -91,6 +92,7 @@ class Rivals(Row):
     jump_east_km: Float32  # from the claim to the track that it jumped from; 0 if none
     jump_north_km: Float32
     unexplained: bool  # it followed a track that was too brief to compare it with
+    slipping: bool  # a near rival is catching up, as in a drag-off
     tallies: UInt8  # behind these sums, counted no further than the first ones
     image_km: Float32  # from the claim, in the last tally
     weight: Float32  # of all of them
@@ -151,6 +153,7 @@ def add_tally(
             strongest = max(strongest, case)
         rivals.case[index] = min(max(case, LOWEST_CASE), _HIGHEST_RATIO)
     rivals.weight = rivals.weight * kept + weight
+    rivals.slipping = _is_slipping(rivals)
     rivals.support = rivals.support * kept + weight * _least_support(scratch, hearers)
     if rivals.ratio[_BEFORE_JUMP] < -_JUMP_ACQUITS and rivals.weight > _WEIGHT_TO_ACQUIT:
         rivals.jump_east_km = rivals.jump_north_km = 0.0
@@ -312,12 +315,26 @@ def ruled_out_km(rivals: Rivals, lasting: float, least_lasting: float) -> float:
     if not finer or lately < _RECENT_DRAGGED:
         return _RING_KM[_MIDDLE]
     extra = _CLEAN_PER_LASTING * max(least_lasting, 0.0) * rivals.weight
-    if _least_lead(rivals.firm) < bar + extra:
+    may_be_dragged = rivals.slipping and least_lasting > _HARDLY_LASTING
+    if _least_lead(rivals.firm) < bar + extra or may_be_dragged:
         return _DRAGGED_KM
     # An image between two rings can fit well though every place on them fits badly.
     if -rivals.firm[_IMAGE] < _image_bar(rivals, bar, extra) or -rivals.recent[_IMAGE] < recent_bar:
         return _DRAGGED_KM
     return FINEST_KM if lately + _far_credit(rivals, unusual) > _RECENT_INNER else _DRAGGED_KM
+
+
+@inner
+def _is_slipping(rivals: Rivals) -> bool:
+    """Whether a near rival has made up half of the claim's usual lead, and is now close.
+
+    A loss that lasts can keep a dragged claim ahead, but cannot keep its lead from shrinking.
+    """
+    slipping, share = False, 0.75 if rivals.slipping else 0.5
+    for index in range(_RING_STARTS[_INNER], _RING_STARTS[_MIDDLE]):
+        usual = -rivals.firm[index] / rivals.weight
+        slipping |= -rivals.recent[index] < min(share * usual, _RECENT_INNER)
+    return slipping
 
 
 @inner
