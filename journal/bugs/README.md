@@ -6,6 +6,7 @@ One file for each: how it showed, its cause, and what was tried.
 
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
 - [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened, and no old gaps
+- [damaged-index-changes-alerts](damaged-index-changes-alerts.md): One flipped bit in a gateway's index changed its alerts
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
@@ -29,6 +30,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [receipts-before-slices](receipts-before-slices.md): A dying ingest node's last entry reaches scorers 6 s late
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
+- [region-change-misroutes](region-change-misroutes.md): After a region changed, revisions and `lost` went to the wrong operator
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
@@ -106,7 +108,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [cut-off-machine-removed-unasked](cut-off-machine-removed-unasked.md): `machines remove` and `replace` gave up, unasked, all that a cut-off machine held
 - [damaged-backup-passes](damaged-backup-passes.md): `backup` and `restore` passed a damaged backup
 - [damaged-group-never-mended](damaged-group-never-mended.md): A Raft group that had lost its name was never mended
-- [damaged-index-changes-alerts](damaged-index-changes-alerts.md): One flipped bit in a gateway's index changed its alerts
 - [damaged-leader-stalls-copy](damaged-leader-stalls-copy.md): A damaged leader could stall the mending of another replica for good
 - [damaged-parcel-crash-loop](damaged-parcel-crash-loop.md): One bit in a held file crashed an ingest node for ever
 - [damaged-spool-stops-feeder](damaged-spool-stops-feeder.md): One bad block in the spool stopped `skywatch feed` for good
@@ -308,7 +309,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [reconnect-ends-quarantine](reconnect-ends-quarantine.md): Reconnecting ended a quarantine
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [redial-merges-steady-levels](redial-merges-steady-levels.md): `export` dropped and misdated receptions after a feeder with no counter redialled
-- [region-change-misroutes](region-change-misroutes.md): After a region changed, revisions and `lost` went to the wrong operator
 - [relay-waits-for-others-backlog](relay-waits-for-others-backlog.md): A live `skywatch feed` waited for other feeders' backlogs
 - [relearned-clocks-convict](relearned-clocks-convict.md): Clocks learned afresh amid spoofing gave 15 false incidents
 - [relisted-hub-member-unjudged](relisted-hub-member-unjudged.md): A hub's receiver that was listed again during a pause went unjudged

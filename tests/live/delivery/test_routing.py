@@ -6,11 +6,24 @@ import threading
 import pytest
 from msgspec.structs import replace
 
+from skywatch.cluster.logs import ALERTS
 from skywatch.cluster.registry import Change, Registry
+from skywatch.formats.alerts import Alert, Delivery
+from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.formats.tick import Bookmark, Progress, encode_tick
 from skywatch.live.delivery import regions, routing
 from skywatch.live.delivery.routing import FOLLOWS_S, Routing
-from tests.live.delivery.outcomes import BEGAN, EAST, OPERATORS, WEST, lost, outcome, point, verdict
+from tests.live.delivery.outcomes import (
+    BEGAN,
+    EAST,
+    OPERATORS,
+    WEST,
+    change,
+    lost,
+    outcome,
+    point,
+    verdict,
+)
 from tests.storage.log.fake import World
 
 OWN, OTHER = OPERATORS
@@ -19,7 +32,8 @@ SWAPPED = [replace(OWN, region=OTHER.region), replace(OTHER, region=OWN.region)]
 
 class Writer:
     async def start(self):
-        self.registry, self.log = Registry(), await World(0).store("a").log("shard-0-0")
+        self.registry, self.store = Registry(), World(0).store("a")
+        self.log = await self.store.log("shard-0-0")
         self.registry.apply(Change(operators=OPERATORS))
         self.registry.confirm, self.now, self.unheard = self.confirm, 0.0, []
         self.writer = await self.log.take_over()
@@ -32,7 +46,7 @@ class Writer:
             self.registry.apply(self.unheard.pop())
 
     def fail_over(self):
-        self.routing = Routing(self.registry, self.log, lambda: self.now)
+        self.routing = Routing(self.registry, self.log, self.store, lambda: self.now)
 
     async def tick(self, verdicts=(), gone=(), after_s=1.0):
         """Each operator's rows of the verdicts, and of the lost."""
@@ -125,3 +139,25 @@ async def test_a_new_writers_first_points_reach_an_incidents_distant_operator(wr
     writer.routing.take_up([last] * followed)
     await writer.routing.prepare(writer.writer.last, writer.progress)
     assert writer.routing.tick(writer.progress, points).routes.tracks.operators == ["east", "west"]
+
+
+async def test_a_new_writer_learns_an_incidents_earlier_operators_from_its_alerts(writer):
+    told = Delivery(Alert.of(change(1, "opened", WEST), None), {"west": 1})
+    dispatcher = await (await writer.store.log(ALERTS)).take_over()
+    await dispatcher.append(encode_step(Step(BEGAN, Position(0, []), [told], told.seqs, None)))
+    await writer.tick()
+    points = replace(outcome([]), tracks=point(1, EAST, began=BEGAN))
+    async with asyncio.timeout(30):
+        while writer.routing.tick(writer.progress, points).routes.tracks.operators == ["east"]:
+            await asyncio.sleep(0.02)
+    assert writer.routing.tick(writer.progress, points).routes.tracks.operators == ["east", "west"]
+
+
+@pytest.mark.xfail(reason="region-change-misroutes", strict=True, raises=AssertionError)
+async def test_lost_follows_its_verdict_across_a_change_and_then_a_reshard(writer):
+    await writer.tick([verdict(1, WEST)])
+    writer.registry.apply(Change(operators=SWAPPED))
+    writer.log = await writer.store.log("shard-1-0")
+    writer.writer = await writer.log.take_over()
+    writer.fail_over()
+    assert await writer.tick(gone=[lost(1, WEST)]) == [{}, {"west": [0]}]

@@ -12,7 +12,7 @@ from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.gateway import feed, picture, resuming, sending
 from skywatch.live.gateway.gateway import GATEWAY
 from tests.live.delivery.outcomes import WEST, change, outcome, verdict
-from tests.live.gateway.rig import Stream, bearer, make_layout, make_tick, tick_entry, until
+from tests.live.gateway.rig import Shard, Stream, bearer, make_layout, make_tick, tick_entry, until
 from tests.live.gateway.test_streams import aircraft
 
 
@@ -52,8 +52,13 @@ async def test_traffic_keeps_what_the_old_shards_judged(rig, monkeypatch):
     gateway = await rig.gateway()
     await rig.shards[0].say([verdict(1, WEST, time=time.time())])
     await reshard(rig, gateway)
-    standing = (await (await gateway.get("/v1/traffic")).json())["verdicts"]
-    assert [each["aircraft"] for each in standing] == ["000001"]
+    heir = Shard(rig.store, await (await rig.store.log(shard_log(1, 0))).take_over())
+    await heir.say()
+    rig.create_task(heir.publisher.run())
+    rig.create_task(heir.run())
+    for asked in (gateway, await rig.gateway("b")):
+        standing = (await (await asked.get("/v1/traffic")).json())["verdicts"]
+        assert [each["aircraft"] for each in standing] == ["000001"]
 
 
 async def test_an_id_at_or_beyond_a_seal_is_refused_and_blocks_nobody(rig, patient):

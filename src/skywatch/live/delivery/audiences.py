@@ -26,7 +26,11 @@ class Audiences:
         """Take in a tick that an earlier writer routed."""
         self._take(outcome, routes)
         points = outcome.tracks
-        self._join(_sent(points["aircraft"], points["incident"], routes.tracks))
+        self.include(_sent(points["aircraft"], points["incident"], routes.tracks))
+
+    def include(self, audiences: dict[str, set[str]]) -> None:
+        for incident, operators in audiences.items():
+            self._open[incident] = operators.union(self._open.get(incident, ()))
 
     def widen(self, outcome: Outcome, routes: Routes) -> Recipients:
         """Take in a new tick. Returns who is sent its points, which `routes` has by place alone."""
@@ -41,14 +45,10 @@ class Audiences:
         return Recipients.each({name: sorted(rows) for name, rows in sorted(own.items())})
 
     def _take(self, outcome: Outcome, routes: Routes) -> None:
-        self._join(audiences_of(outcome, routes))
+        self.include(audiences_of(outcome, routes))
         for change in outcome.incidents:
             if change.state == "closed":
                 self._open.pop(change.incident, None)
-
-    def _join(self, audiences: dict[str, set[str]]) -> None:
-        for incident, operators in audiences.items():
-            self._open[incident] = operators.union(self._open.get(incident, ()))
 
 
 def _sent(heads: Array, incidents: Array, recipients: Recipients) -> dict[str, set[str]]:

@@ -2,7 +2,7 @@
 
 New regions are built beside the ticks, which go on under the old ones meanwhile. Who was sent the
 verdicts before a change is read from the log, so a successor finds the same. So are the operators
-of each incident, beside a new writer's first ticks.
+of each incident, beside a new writer's first ticks, and its earlier ones from the alert log.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from skywatch.cluster.access import StoredRegistry
+from skywatch.cluster.logs import ALERTS
 from skywatch.core.engine.judging.silence import LOST_S
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.intake.records import TICK_S
@@ -20,7 +21,8 @@ from skywatch.formats.tick import Progress, SavedTick, Terms, decode_progress, d
 from skywatch.live.delivery.audiences import Audiences
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.delivery.rerouting import Rerouting, Sent
-from skywatch.storage.log import Log
+from skywatch.live.delivery.steps import recover
+from skywatch.storage.log import Log, Store
 from skywatch.storage.log.search import bisect_log
 
 FOLLOWS_S: Final = 2 * LOST_S
@@ -32,7 +34,9 @@ _WAIT_S: Final = 0.1  # small regions are ready sooner, and so hold from the ver
 class Routing:
     """For one turn of duty. Close it when that ends."""
 
-    def __init__(self, registry: StoredRegistry, log: Log, now: Callable[[], float]) -> None:
+    def __init__(
+        self, registry: StoredRegistry, log: Log, store: Store, now: Callable[[], float]
+    ) -> None:
         self._now, self._prepared_at = now, -math.inf
         self._registry, self._log, self._regions = registry, log, Regions([])
         self._version = -1
@@ -42,7 +46,7 @@ class Routing:
         self._rerouting_until = 0.0
         self._number = 0
         self._terms: Terms | None = None
-        self._audiences = Audiences()
+        self._audiences, self._store = Audiences(), store
         self._recalling: asyncio.Task[None] | None = None
 
     def close(self) -> None:
@@ -105,6 +109,9 @@ class Routing:
         if last:
             async for tick in self._ticks(await self._first_followed(last, at), last):
                 self.take_up([tick])
+        alerts = await self._store.log(ALERTS)
+        told, _ = await recover(alerts, await alerts.last_hint())
+        self._audiences.include({name: {*each.operators} for name, each in told.open.items()})
 
     async def _first_followed(self, last: int, at: Progress) -> int:
         """The first entry within `FOLLOWS_S` of this one."""

@@ -91,6 +91,8 @@ class Feed:
         self.generation = 0
         self.rings: list[Ring] = []
         self._sealed: dict[int, list[Ring]] = {}  # by generation, until their ticks are old
+        self._before: dict[tuple[int, int], int] = {}  # last ticks of shards sealed as it began
+        self._began = self.now()
         self.round_ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def find_end(self) -> None:
@@ -99,6 +101,9 @@ class Feed:
             if any(ends):
                 break
         self._begin(Position(generation, [max(end - 1, 0) for end in ends]))  # it may be a seal
+        if generation and min(ends) < KEEP_S / TICK_S:
+            for shard in range(self._node.newest_layout.shard_counts[generation - 1]):
+                self._before[generation - 1, shard] = await self._end(generation - 1, shard) - 1
 
     async def follow(self) -> None:
         asking: dict[Ring, asyncio.Task[Page]] = {}
@@ -133,7 +138,12 @@ class Feed:
             for generation, rings in (self._sealed | {self.generation: self.rings}).items()
             for shard, ring in enumerate(rings)
         )
-        parts = (part for parts in await asyncio.gather(*shards) for part in parts)
+        before = (
+            self.backlog(*shard).parts(operator, max(last - round(seconds / TICK_S), 0), last)
+            for shard, last in self._before.items()
+            if self.now() < self._began + KEEP_S
+        )
+        parts = (part for parts in await asyncio.gather(*before, *shards) for part in parts)
         return [_own(limited(part, self._node.registry), operator) for part in parts]
 
     def end(self) -> Position:

@@ -106,7 +106,9 @@ class Scorer:
                     following.cancel()
                     node.facts["duty"] = "active"
                     node.log.info("took over", entry=writer.last, diverged=bool(standby.diverged))
-                    with closing(Routing(node.registry, self._log, node.now)) as routing:
+                    with closing(
+                        Routing(node.registry, self._log, node.store, node.now)
+                    ) as routing:
                         await self._lead(writer, await self._prepare(writer.last), routing)
             finally:
                 following.cancel()
