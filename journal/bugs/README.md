@@ -6,10 +6,12 @@ One file for each: how it showed, its cause, and what was tried.
 
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
 - [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened, and no old gaps
+- [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forget who was listening, and who was counted
 - [damaged-index-changes-alerts](damaged-index-changes-alerts.md): One flipped bit in a gateway's index changed its alerts
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
+- [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [export-by-todays-region](export-by-todays-region.md): An operator's export had verdicts that it was never sent
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
@@ -137,7 +139,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [event-export-omits-incidents](event-export-omits-incidents.md): An event's export left out the incidents of an older one that had merged into it
 - [event-lists-strangers](event-lists-strangers.md): An event's page listed every aircraft with no fix
 - [event-swallows-older-spoof](event-swallows-older-spoof.md): An event took in an older spoof
-- [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [evidence-crowd-all-fail](evidence-crowd-all-fail.md): Many evidence queries at once all failed, with the wrong cause
 - [evidence-cut-by-delay](evidence-cut-by-delay.md): Delayed verdicts were missing from evidence that said it was complete
 - [evidence-misses-delayed-spoof](evidence-misses-delayed-spoof.md): An incident that opened after a stall had evidence without its spoof

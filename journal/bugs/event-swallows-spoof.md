@@ -19,7 +19,7 @@ kept all.
 **A test changed.** One had a sharply placed, unrelated spoof join a burst, which is this bug. Its newcomer
 now has no true position.
 
-**Limit.** A small spoof just after a jam of drag-offs still joins it, as does one with no clocks after a jam
+**Open**, with a test that is expected to fail. A small spoof just after a jam of drag-offs still joins it, as does one with no clocks after a jam
 by one offset. It is named on the card, and alarms under a marked event only if it [strays](acknowledged-jam-alarms.md).
 
 **Test.** `test_a_new_spoof_where_a_jam_was_acknowledged_has_its_own_card` in

@@ -7,6 +7,7 @@ Statuses were on time from 68 to 93 s, and 101 verdicts then came up to 57 s lat
 
 **Fix.** Each gateway says `partial` while a lost machine may hold input, and for 5 s after it returns or is removed. The only proof that it takes none is that its feed port refuses, at the time of the loss.
 A later refusal is none, since a machine that comes back first closes its ports. It is the gateway that says so, and not the log, so that nothing else waits for the machine.
+In the same case again, `partial` held from 2 s into the cut until 15 s after it.
 
 Sending feeders on before the healing was rejected on paper: it loses frames, and what the machine already held is just as late.
 

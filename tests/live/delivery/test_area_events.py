@@ -273,3 +273,11 @@ def test_a_far_spoof_that_its_hearers_no_longer_find_is_over_uncleared(km, witne
         row["verdict"], row["witnesses"] = Verdict.INSUFFICIENT_COVERAGE, witnesses
     run.at(40, verdicts=rows * 80)
     assert run.at(91) == [("ended", {"west": 2})] * ends
+
+
+@pytest.mark.xfail(reason="event-swallows-spoof", strict=True, raises=AssertionError)
+def test_a_small_spoof_on_another_bearing_does_not_join_a_jam_of_drag_offs():
+    run = Run()
+    run.at(0, *ring(12, "opened", at=lambda p: (p[0] + 0.05, p[1])))
+    run.at(60, change(99, "opened", WEST, at=(49.95, 5.0)))
+    assert run.events()[-1] is None

@@ -1,5 +1,6 @@
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from skywatch.cluster.logs import INTERFERENCE
@@ -64,3 +65,15 @@ def test_a_flight_counts_once_in_a_cell_and_again_in_the_next_hour():
         assert [each.counts.tolist() for each in saved] == [[[10, 3]], [[10, 0]]]
 
     simulate(scenario, 1)
+
+
+@pytest.mark.xfail(reason="coverage-gaps-wrong", strict=True, raises=AssertionError)
+def test_a_new_dispatcher_does_not_count_a_flight_again():
+    counted = 0
+    for start in (BEGAN, BEGAN + 60):
+        counter = PassCounter()
+        for now in range(start, start + 61, 5):
+            counter.take_affected({}, now)
+            counter.take(replace(outcome(issued=now), fixed=with_fix(10)))
+        counted += counter._full.get_nowait().counts[:, 0].sum()
+    assert counted == 10
