@@ -5,7 +5,7 @@ Found by an independent test of what pilots have reported elsewhere. Six of 12 s
 **Cause.** Its aircraft counted up to 400 km outside the circle, and were tested as a crowd wherever they had got to.
 
 **Fix.** They no longer renew it once fewer than three have yet to fly its width, at least three are in its circle with a fix, and one of its own has recovered. Nor can they open another.
-Its circle now moves only when it gains an aircraft. Before, it closed round the last few to recover.
+Its circle now shrinks only when it gains an aircraft. Before, it closed round the last few to recover.
 
 **Why not sooner.** Until an aircraft has flown the event's width, it may be in reach of a jammer that spares some. And if no victim at all has recovered, nothing shows that the jammer is off, or where its reach ends.
 The event then goes on, which is the safe answer. So its end can still be some minutes late.

@@ -23,7 +23,15 @@ A second event then opened for it.
 **Measured** by `benchmarks/endings.py --seeds 1 2`: in 28 runs of seven kinds of world, half of them with that silence for 150 s, each was one event, and ended as `recovered`.
 
 **Cost.** An attack that stops as its last aircraft land or leave earshot now stays open, and `unheard`, until others are heard there or for 30 minutes.
-Jamming that begins there meanwhile is taken for the same event, and has its mark.
+If none of its own aircraft is left when hearing returns, a second event opens.
+
+**What the first version broke.** An independent test of it found five faults, which are cured and have tests in the same file:
+
+- An unheard jam took in a new jammer's victims, with no notice. It now takes in others only along with one of its own.
+- A new jam took in spoofing that had been unheard for 24 minutes. Only events that are heard now merge.
+- Aircraft that had been spared could make the quorum by themselves. Unless a victim has recovered, more must have a fix than had before. A rise in traffic can still pass for that.
+- Aircraft in a hold were reckoned to have flown away. Their track is now used, and their course only if their hearers bear it out.
+- A merged event kept the older one's circle.
 
 **Tests changed.** Three had asserted that silence ends an event. They now assert the opposite, or let the aircraft recover. Two that wait for every event to end allow for the 30 minutes.
 

@@ -147,16 +147,19 @@ def test_far_jammers_are_two_events_until_the_jamming_between_joins_them():
     sky.run(10)
     ((event, _),) = sky.state.areas.jams()
     assert len(event.no_fix) == 100 and sorted(event.told) == ["east", "west"]
+    assert 7.5 < event.jam.lon < 9.5 and event.jam.radius_km > 250
 
 
 @pytest.mark.parametrize("fails_over", [False, True])
-@pytest.mark.parametrize(("jammed", "others", "left"), [(20, 0, 0), (40, 20, 2), (30, 200, 2)])
+@pytest.mark.parametrize(
+    ("jammed", "others", "left"), [(20, 0, 0), (40, 20, 2), (30, 200, 2), (5, 14, 0)]
+)
 def test_a_jam_whose_receivers_drop_out_is_unheard_and_not_over(jammed, others, left, fails_over):
     sky = Sky(fixed := with_fix(others))
     sky.lose(jammed)
     sky.run(30)
     (listed,), ((event, _),) = sky.listed, sky.state.areas.jams()
-    sky.fixed, sky.listed = fixed[: 2 * left], [listed[:left].copy()]
+    sky.fixed, sky.listed = fixed[: 2 * left or None], [listed[:left].copy()]
     sky.run(20)
     sky.watch = JamWatch() if fails_over else sky.watch
     sky.listed[0]["regained"] = True  # they have flown out of it
@@ -189,13 +192,19 @@ def test_a_jam_that_stops_unheard_ends_as_what_is_heard_next(heard, after_s, end
     assert (event.ending, event.spoofed_until) == (ending, pytest.approx(BEGAN + 40, abs=5))
 
 
-@pytest.mark.parametrize(("recovered", "told"), [(10, [OPENED, ENDED]), (0, [OPENED])])
-def test_aircraft_that_never_get_their_fix_back_do_not_carry_an_event_away(recovered, told):
+@pytest.mark.parametrize(
+    ("recovered", "heard_lat", "told"),
+    [(10, 53, [OPENED, ENDED]), (0, 53, [OPENED]), (10, 50, [OPENED])],
+)
+def test_aircraft_that_never_get_their_fix_back_do_not_carry_an_event_away(
+    recovered, heard_lat, told
+):
     sky = Sky()
     sky.lose(30, lat_per_s=0.002)
     sky.run(30)
     sky.listed[0]["regained"][:recovered] = True
     sky.fixed = join([with_fix(25), with_fix(recovered, (52, 5), first=0x100)], FIXED)
+    sky.listed[0]["route_true_lat"] = heard_lat
     sky.run(1200)
     assert sky.told() == told
 
@@ -219,3 +228,17 @@ def test_jamming_that_takes_in_older_spoofing_begins_when_that_did():
     sky.run(10)
     assert sky.told()[-1] == OPENED
     assert {notice.event.spoofed_from for notice in sky.notices} == {BEGAN + 11}
+
+
+@pytest.mark.parametrize("was_spoofing", [False, True])
+def test_jamming_of_other_aircraft_is_no_part_of_an_event_that_has_gone_unheard(was_spoofing):
+    sky = Sky()
+    sky.lose(0 if was_spoofing else 20)
+    sky.run(30, ring(5, "opened") * was_spoofing)
+    sky.listed[0] = sky.listed[0][:0]
+    sky.run(200)
+    sky.lose(20)
+    sky.run(10)
+    first, second = (notice.event for notice in sky.notices)
+    assert first.area_event != second.area_event
+    assert (second.state, second.spoofed_from) == ("opened", BEGAN + 240)

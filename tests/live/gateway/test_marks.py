@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from skywatch.live.delivery import area_events, saved
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.marks import Marks
+from skywatch.live.gateway.marks import Made, Marks
 from tests.live.delivery.outcomes import WEST, change
 from tests.live.delivery.test_area_events import ring
 from tests.live.gateway.test_history import say
@@ -67,3 +67,7 @@ async def test_an_event_that_was_renewed_can_be_marked_long_after(rig, monkeypat
     await mark(api, name, "acknowledged")
     event = await api.ask("get", "/v1/area-events/{area_event}", incident=name)
     assert event["renewed"] and event["mark"] == "acknowledged"
+
+
+def test_a_note_that_an_earlier_release_erased_stays_erased():
+    assert Made(None, 0.0, None, "desk", 2.0).after(Made("dismissed", 0.0, "Ignore.")).note is None

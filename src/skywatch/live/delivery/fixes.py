@@ -40,7 +40,13 @@ _STALLED_S = 30.0  # a shard that is further behind than this is done without
 class Scene:
     """One moment. Its arrays are by aircraft with no fix, and its places are `points`."""
 
-    def __init__(self, rows: Array, operators: list[set[str]], fixed: list[Array]) -> None:
+    def __init__(
+        self,
+        rows: Array,
+        operators: list[set[str]],
+        fixed: list[Array],
+        tracked: dict[int, tuple[float, float, float]],
+    ) -> None:
         self.rows, self.operators, self._fixed = rows, operators, fixed
         self.names = [f"{address:06x}" for address in rows["aircraft"].tolist()]
         self.heard = _points(*(no_fix.blurred(rows[f"route_true_{n}"]) for n in ("lat", "lon")))
@@ -50,8 +56,13 @@ class Scene:
         km_s = _points(lat + rows["lat_per_s"], lon + rows["lon_per_s"]) - last
         flown_s = (rows["time"] - rows["fix_time"]) * (1000 * length(km_s) < FASTEST_M_S)
         self._reckoned = last + km_s * np.minimum(flown_s, _RECKONED_S)[:, None]
-        self.flown = np.nan_to_num(km_s * (flown_s * rows["lost_there"])[:, None])
-        """From where each was struck, if it has kept its course; nothing if that is unknown."""
+        straight = np.nan_to_num(km_s * (flown_s * rows["lost_there"])[:, None])
+        to_hearers = self.heard - self.struck
+        straight *= (length(to_hearers - straight) < length(to_hearers))[:, None]
+        found = [tracked.get(address, (math.nan,) * 3)[1:] for address in rows["aircraft"].tolist()]
+        moved = points(np.reshape(found, (-1, 2))) - self.struck
+        self.flown = np.where(np.isnan(moved) | ~rows["lost_there"][:, None], straight, moved)
+        """From where each was struck: by its track, or its course if its hearers bear that out."""
         self.is_witnessed = rows["witnesses"] > 1  # what one feeder alone says is no evidence
 
     def chance(self, row: int) -> tuple[float, Array]:
@@ -101,12 +112,16 @@ class Fixes:
         self._listed: dict[int, tuple[float, bytes, set[str]]] = {}  # time, NO_FIX and operators
         self._counted: deque[tuple[float, Array]] = deque()  # FIXED rows, and when they were issued
         self._regained: dict[int, float] = {}  # when each of the last few got its fix back
+        self._tracked: dict[int, tuple[float, float, float]] = {}  # time, latitude and longitude
         self._began = math.inf
 
     def take(self, outcome: Outcome, routes: Routes | None) -> None:
         self._began = min(self._began, outcome.issued)
         if len(outcome.fixed):
             self._counted.append((outcome.issued, outcome.fixed))
+        tracks = outcome.tracks
+        places = tracks[["time", "lat", "lon"]].tolist()
+        self._tracked.update(zip(tracks["aircraft"].tolist(), places, strict=True))
         operators: list[set[str]] = [set() for _ in outcome.no_fix]
         if routes and operators:
             for operator, row in routes.no_fix.pairs(outcome.no_fix["corroborated"]):
@@ -139,11 +154,13 @@ class Fixes:
             self._counted.popleft()
         self._listed = {name: each for name, each in self._listed.items() if each[0] >= since}
         self._regained = {a: t for a, t in self._regained.items() if t >= judged - QUIET_S}
+        self._tracked = {name: each for name, each in self._tracked.items() if each[0] >= since}
         if not self.has_counted_all(now):
             return None
         listed = self._listed.values()
         rows = np.frombuffer(b"".join(row for _, row, _ in listed), NO_FIX)
-        return Scene(rows, [own for *_, own in listed], [each for _, each in self._counted])
+        fixed = [each for _, each in self._counted]
+        return Scene(rows, [own for *_, own in listed], fixed, self._tracked)
 
 
 def _newest(counts: list[Array], but: list[int]) -> Array:

@@ -61,7 +61,7 @@ class JamWatch(Fixes):
         """Each must be applied before the next is asked for."""
         free = np.ones(len(scene.rows), bool)
         for event, jam in areas.jams():
-            members = np.flatnonzero(free & _belong(scene, event, jam))
+            members = np.flatnonzero(free & _belong(scene, event, jam, judged))
             free[members] = False
             area = Area(self, event, jam, scene, members)
             news = _renewed(scene, event, jam, members, now)
@@ -78,7 +78,7 @@ class JamWatch(Fixes):
             jam = _described(scene, founders, name, since, now)
             area = Area(self, Event(None, since, widest_km=jam.radius_km), jam, scene, founders)
             yield replace(jam, quorum=area.quorum(now))
-        while merged := _next_merger(areas):
+        while merged := _next_merger(areas, judged):
             yield merged
 
     def _crowd(self, scene: Scene, free: Array, now: float) -> Array:
@@ -95,12 +95,15 @@ class JamWatch(Fixes):
         return due[:0]
 
 
-def _belong(scene: Scene, event: Event, jam: Jam) -> Array:
+def _belong(scene: Scene, event: Event, jam: Jam, judged: float) -> Array:
     outside_km = beyond_km(jam, scene.struck)
     is_known = np.array([name in event.no_fix for name in scene.names], bool)
     is_near = outside_km <= np.where(scene.rows["lost_there"], MARGIN_KM, NEAR_KM)
     is_new = scene.rows["since"] >= jam.since - BURST_S
-    return np.asarray(is_known & (outside_km <= REACH_KM) | is_near & is_new)
+    is_known &= outside_km <= REACH_KM
+    # After a silence, only its own aircraft show that it is the same jammer.
+    goes_on = jam.until >= judged - QUIET_S or is_known.any()
+    return np.asarray(is_known | is_near & is_new & goes_on)
 
 
 def _left_over(scene: Scene, areas: AreaEvents, now: float) -> Array:
@@ -111,7 +114,7 @@ def _left_over(scene: Scene, areas: AreaEvents, now: float) -> Array:
         if (over.kind, over.ending) == ("jamming", "recovered"):
             away_km = length(scene.struck - points([(over.struck_lat, over.struck_lon)]))
             was_there = away_km <= over.struck_radius_km + MARGIN_KM
-            found |= is_placed & was_there & (since <= over.spoofed_until)
+            found |= was_there & (length(scene.flown) > MARGIN_KM) & (since <= over.spoofed_until)
     return np.asarray(found)
 
 
@@ -127,7 +130,7 @@ def _renewed(scene: Scene, event: Event, jam: Jam, members: Array, now: float) -
     trials = np.random.default_rng(int(now)).permutation(members)[:_TRIALS].tolist()
     if all(scene.chance(row)[0] > LASTING_CHANCE for row in trials):
         return None
-    if not aircraft:  # or the circle would close round the last few to recover
+    if not aircraft and news.radius_km < jam.radius_km:  # only the last few to recover are left
         news = replace(news, lat=jam.lat, lon=jam.lon, radius_km=jam.radius_km)
     return replace(news, aircraft=aircraft, operators=operators)
 
@@ -149,9 +152,9 @@ def _described(scene: Scene, members: Array, name: str, since: float, now: float
     )
 
 
-def _next_merger(areas: AreaEvents) -> Jam | None:
+def _next_merger(areas: AreaEvents, judged: float) -> Jam | None:
     """Of two events whose circles nearly touch, the younger becomes part of the older."""
-    jams = [jam for _, jam in areas.jams()]
+    jams = [jam for _, jam in areas.jams() if jam.until >= judged - QUIET_S]
     for place, jam in enumerate(jams):
         for older in jams[:place]:
             if beyond_km(older, points([(jam.lat, jam.lon)])) <= jam.radius_km + MARGIN_KM:
@@ -171,7 +174,8 @@ def _spoofing_within(state: Dispatcher, judged: float) -> Iterator[tuple[str, st
             if is_new and latest.area_event is None and latest.aircraft in own.no_fix:
                 yield name, jam.area_event
         for event in state.areas.events.values():
-            if event.open and not event.jam and own.last_seen >= judged - QUIET_S:
+            are_heard = min(own.last_seen, event.last_seen) >= judged - QUIET_S
+            if event.open and not event.jam and are_heard:
                 places = points([heard(state.open[name].latest) for name in event.open])
                 moves = bool(np.median(beyond_km(jam, places)) <= MARGIN_KM)
             else:

@@ -50,7 +50,8 @@ class Area:
 
     def is_heard(self) -> bool:
         """About as well as while it was jammed, so that jamming would still be found."""
-        if len(self._members) >= FEWEST and not self._has_any_recovered:
+        may_be_spared = _OF_SPARED * len(self._with_fix) <= self._jam.quorum
+        if (may_be_spared or len(self._members) >= FEWEST) and not self._has_any_recovered:
             return False
         sound, jammed = len({*self._with_fix, *self.regained}), self._without_fix
         return sound > jammed and sound + jammed > self._jam.quorum

@@ -78,7 +78,8 @@ async def marks(request: web.Request) -> web.Response:
         covers = covers if marking.renewed is None else min(covers, marking.renewed)
         await gateway.record(token, f"mark.{marking.mark or 'removed'}", names, marking.note or "")
         by, now = token.name or token.id, gateway.node.now()
-        await gateway.marks.put(operator, names, Made(marking.mark, covers, marking.note, by, now))
+        made = Made(marking.mark, covers, marking.note, by, now, keeps_note=True)
+        await gateway.marks.put(operator, names, made)
     return json_response(marking)
 
 

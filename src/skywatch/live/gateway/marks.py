@@ -35,10 +35,11 @@ class Made(msgspec.Struct, frozen=True, array_like=True):
     by: str | None = None  # the token's name, or else its id
     time: float | None = None
     noted_by: str | None = None  # if the note was kept from an earlier mark
+    keeps_note: bool = False  # an earlier release's mark with no note erased it
 
     def after(self, earlier: "Made") -> "Made":
         """Only a new note replaces a note. An empty one erases it."""
-        if self.note is None and earlier.note:
+        if self.keeps_note and self.note is None and earlier.note:
             return replace(self, note=earlier.note, noted_by=earlier.noted_by or earlier.by)
         return self
 
