@@ -437,7 +437,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [undated-backlog-takes-seq](undated-backlog-takes-seq.md): An undated backlog's old message took the next seq
 - [uneven-connections-double](uneven-connections-double.md): With no counter, a slower second connection doubled the receptions of repeated bytes
 - [unheard-jam-is-ended](unheard-jam-is-ended.md): A jam whose receivers dropped out was declared ended
-- [unknown-uuid-refused-unproved](unknown-uuid-refused-unproved.md): A node with no majority refused a newly enrolled feeder unread
 - [unreached-id-blocks-others](unreached-id-blocks-others.md): One operator's unreached id stopped others from resuming
 - [unreached-id-gives-silence](unreached-id-gives-silence.md): An unreached event id gave no verdicts, and said that all was on time
 - [unreached-seq-skips-alerts](unreached-seq-skips-alerts.md): An unreached `seq` was accepted during a storage fault
