@@ -27,3 +27,4 @@ Most of what is left comes with counters that step in a queue, or with feeds tha
 - **Taking each shard's copies as they come.** A counter then seems to go back for every shard. They are sorted once a round.
 - **Bounding zeros by any copy's arrival.** After a failover nothing remembered which aircraft looped. We take it that an earlier lap's arrival then served for a later one's counters:
   seed 209 dated the whole crowd 7 s early, and 1,839 verdicts with it. Now only the two tied copies' own arrivals count, and it misdates none.
+- **Taking every published delay for a learned one at a failover.** A counterless feed that had been behind kept that delay once it was prompt, and a cluster dated 151 of 44,677 messages up to 7 s early.

@@ -3,10 +3,14 @@
 import numpy as np
 import pytest
 
+from skywatch.core.engine.judging.listening import SPAN
+from skywatch.core.engine.samples import no_training
 from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.records import CLOCKED, RECEPTION
+from skywatch.core.learning.radios.calibrator import RadioCalibrator
 from skywatch.core.learning.radios.zeros import Zeros
 from skywatch.core.model.radios import unknown_radios
+from tests.core.engine.stage import Stage
 
 T0, FEEDS = 1_800_000_000, 8
 ZEROS = T0 - 1000.0 - 7 * np.arange(FEEDS)
@@ -82,3 +86,15 @@ def test_a_feed_with_no_counter_is_behind_while_two_aircraft_show_it(aircraft, b
 
 def test_one_feeds_false_lag_puts_no_other_behind():
     assert not Crowd().hears(10, clocked=False, lag_s=only([0], 5)).radios["behind_s"].any()
+
+
+def test_a_feed_that_was_behind_at_a_failover_loses_that_delay_once_it_is_prompt():
+    stage = Stage().fly(0, 20, clocked=False)
+    model = stage.model
+    model.radios[["behind_s", "delay_s"]][0] = 6, 5.7
+    calibrator = RadioCalibrator(model.sites, model.radios)
+    for now, batch in stage.batches():
+        training = no_training()._replace(copies=batch.receptions)
+        calibrator.observe(training, np.zeros(FEEDS, SPAN), model)
+        radio = calibrator.publish(now)[0]
+    assert not radio["behind_s"] and radio["delay_s"] < 0.1

@@ -39,6 +39,7 @@ def start(radios: Array) -> Array:
     known = np.isfinite(radios["delay_spread_s"])
     for name in ("delay_s", "floor", "connection"):
         delays[name] = radios[name]
+    delays["delay_s"][radios["behind_s"] > 0.0] = 0.0  # that is `behind`'s, and lapses with it
     delays["spread_s"] = np.where(known, radios["delay_spread_s"], 1.0)
     delays["copies"], delays["rounds"] = _ENOUGH_COPIES * known, 2 * known
     return delays
