@@ -13,6 +13,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [export-by-todays-region](export-by-todays-region.md): An operator's export had verdicts that it was never sent
+- [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
 - [fast-clock-thins-archive](fast-clock-thins-archive.md): A start with clocks days ahead thins the archive that much early

@@ -193,6 +193,17 @@ def test_positions_that_feeders_loop_back_for_a_tracked_aircraft_open_no_inciden
     assert stage.points() and not stage.incidents
 
 
+def test_three_hearers_that_a_false_altitude_would_explain_do_not_move_the_aircraft():
+    stage, truth, sites = Jammed(), passing_by(25, -8), [near(-20, 5), near(0, -15), near(20, 10)]
+    stage.model = Model.blank(make_sites([*"abc"], *zip(*sites, strict=True), 100.0))
+    stage.trust_clocks()
+    for t in np.arange(0, 150, 0.5):
+        stage.send(t, truth(t), truth(t), range(3), alt_m=max(HEIGHT_M - 80 * t, 3000))
+    if points := stage.points():
+        errors_m(points, truth)
+    assert {change.confidence for change in stage.incidents} == {"unconfirmed"}
+
+
 def test_points_end_with_the_loss_of_fix():
     points = Jammed().fly(0, 10).jam(10, 30).fly(30, 50).points()
     assert T0 + 12 < points[0]["time"] < T0 + 15 and T0 + 28 < points[-1]["time"] < T0 + 31

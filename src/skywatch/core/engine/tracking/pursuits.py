@@ -80,7 +80,7 @@ def _pursue(
             verdict, head = given.verdicts[row], int(np.int64(given.verdicts[row].head))
             added += not table[find(table, key_of(head))].key
             pursuit = pursuing.pursuit_of(table, head, tick.now)
-            suspects.locate(verdict, pursuit, sky.aircraft[slot], sky, tick)
+            suspects.locate(verdict, pursuit, slot, sky, tick)
             suspects.reroute(verdict, sky.aircraft[slot], sky)
     return added, _make_points(table, given, sky, tick, points)
 

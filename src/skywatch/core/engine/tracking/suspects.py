@@ -6,6 +6,7 @@ from skywatch.base.geo import distance_m, to_lat_lon, to_point
 from skywatch.base.jit import inner
 from skywatch.core.engine.judging.reasons import Reason
 from skywatch.core.engine.judging.records import Aircraft, Sky
+from skywatch.core.engine.judging.timing import height
 from skywatch.core.engine.outcome import VerdictRow
 from skywatch.core.engine.sequencing.records import NONE
 from skywatch.core.engine.tracking import altitude, belief, gathering, pursuing
@@ -17,12 +18,16 @@ _SURE_M = 10_000.0
 
 
 @inner
-def locate(verdict: VerdictRow, pursuit: Pursuit, aircraft: Aircraft, sky: Sky, tick: Tick) -> None:
+def locate(verdict: VerdictRow, pursuit: Pursuit, slot: int, sky: Sky, tick: Tick) -> None:
     """The place that convicted it stands if far sharper, or if the two cannot be one aircraft."""
+    aircraft = sky.aircraft[slot]
     if not pursuit.has_open_messages:
         pursuit.has_open_messages = True
         _gather_open_messages(pursuit, aircraft, sky, tick)
-    if aircraft.incident.reason == Reason.HEIGHT.value:
+    is_doubted = aircraft.incident.reason == Reason.HEIGHT.value
+    for track in sky.tracks[slot]:
+        is_doubted |= height.is_suspected(track, verdict.time)
+    if is_doubted:
         altitude.doubt(pursuit.belief)
     believed = pursuing.belief_at(pursuit, verdict.time + _MISDATED_S, tick)
     judged, judged_m = (0.0, 0.0, 0.0), 1e3 * verdict.true_radius_km

@@ -37,6 +37,7 @@ class Height(Row):
 
     time: Float64
     confirmed: Float64  # when the altitude was last shown to be about right
+    suspected: Float64  # when the claimed place last fitted only at another height
     refuted_s: Float32  # for how long both estimates have been against it
     # Fading sums: with every receiver, and without the steepest.
     messages: Annotated[Rows[Float32], 2]
@@ -80,6 +81,12 @@ def has_stepped(track: Track, time: float) -> bool:
 
 
 @inner
+def is_suspected(track: Track, time: float) -> bool:
+    """Whether a false altitude, at the true position, would give its latest arrival times."""
+    return time - track.height.suspected < _MEMORY_S
+
+
+@inner
 def weigh(track: Track, ranges: Rows[Range], count: int, time: float) -> float:
     """Add a message's aimed ranges. Returns the error of height if that is proved, or else 0."""
     height, altitude = track.height, track.altitude
@@ -96,6 +103,9 @@ def weigh(track: Track, ranges: Rows[Range], count: int, time: float) -> float:
     error_m, sigma_m = _estimate(height, _ALL)
     if abs(error_m) + 2.0 * sigma_m < _LEAST_ERROR_M:
         height.confirmed, altitude.stepped = time, 0.0
+    flyable = 0.0 < altitude.alt_m + error_m < rg.HIGHEST_M
+    if flyable and abs(error_m) > _WEATHER_M + sigma_m and height.messages[_ALL] > _LEAST_MESSAGES:
+        height.suspected = time
     possible = _LEAST_ERROR_M < abs(error_m) < _MOST_ERROR_M
     if not possible or height.messages[_ALL] < _LEAST_MESSAGES:
         height.refuted_s = 0.0

@@ -152,6 +152,7 @@ def weigh(
         return Reason.DOUBTED_SITE.value
     backers, others = window.sides(track.window)
     divided |= _FEW_HEARERS < backers + others <= _HALF_FORGED and not misfit.has_met(track.misfit)
+    divided |= backers + others <= _FEW_HEARERS and height.is_suspected(track, time)
     return Reason.DIVIDED_CLOCKS.value if divided else Reason.TIMING.value
 
 

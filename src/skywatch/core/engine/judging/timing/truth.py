@@ -8,11 +8,11 @@ from __future__ import annotations
 import math
 from typing import TYPE_CHECKING
 
-from skywatch.base.geo import Point, dot, east_north_up, minus, moved
+from skywatch.base.geo import Point, distance_m, dot, east_north_up, minus, moved
 from skywatch.base.jit import inner
 from skywatch.base.rows import Float64, Row, Rows
 from skywatch.core.engine.copies import Claim
-from skywatch.core.engine.judging.timing import fix, mirror, window
+from skywatch.core.engine.judging.timing import fix, height, mirror, window
 from skywatch.core.engine.judging.timing.ranges import Range
 from skywatch.core.engine.sequencing.position import motion
 from skywatch.core.engine.sequencing.position.motion import Motion
@@ -63,6 +63,8 @@ def locate(
     if small and window_radius_m < min(radius_m, LINEAR_M) and not may_be_second:
         east, north, _ = east_north_up(place)
         found, radius_m = moved(moved(place, east, east_m), north, north_m), window_radius_m
+    if height.is_suspected(track, claim.time):
+        radius_m += distance_m(found, place)
     offer(track, claim, found, radius_m + doubt_m(track, place, found))
     return agreeing
 
