@@ -92,3 +92,12 @@ def test_a_counter_shows_a_late_messages_repeat_on_another_connection():
     for connection, t in enumerate([11, 15]):
         stage.send(t, cruise(11), cruise(t), [7], late_s=25, flags=BACKLOG, connection=connection)
     assert judged(stage.run())[stage.frames[-1]] == 2
+
+
+def test_a_repeat_that_a_guessed_delay_puts_at_an_earlier_sending_is_not_named_for_it():
+    stage = Stage().fly(0, 12, lambda _: cruise(0), by=[0])
+    stage.send(10, cruise(0), cruise(10), [7], clocked=False)
+    stage.model.radios[["behind_s", "delay_s", "delay_spread_s"]][7] = 3, 1, 0.3
+    stage.run()
+    (guessed,) = (row["id"] for _, b in stage.batches() for row in b[0] if row["receiver"] == 7)
+    assert not any(guessed in outcome.receptions for outcome in stage.outcomes)

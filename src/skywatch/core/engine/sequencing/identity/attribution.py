@@ -44,6 +44,7 @@ def vet(aircraft: Aircraft, message: Message, sky: Sky, tick: Tick) -> None:
     for copy in copies[message.count_judged :]:
         sent, spread_s = dating.copy_sent_at(copy, tick.feeds)
         undated = max(spread_s, anchor_spread_s) >= UNKNOWN_AGE_S
+        undated |= _is_guessed(copy, tick.feeds) or _is_guessed(anchor, tick.feeds)
         apart_s = math.inf if undated else abs(sent - time)
         if copy.receiver == anchor.receiver or apart_s < SAME_S:
             continue
@@ -71,6 +72,12 @@ def may_be_twin(message: Message, reception: Record) -> bool:
     """
     first_turn = reception.flags < TURN
     return bool(message.repeat and message.count and first_turn and reception.flags & BACKLOG)
+
+
+@inner
+def _is_guessed(copy: Copy, feeds: Rows[Feed]) -> bool:
+    """Whether its time rests on a delay that no counter measures, and that may just have ended."""
+    return bool(copy.receiver < len(feeds) and feeds[copy.receiver].behind_s > 0.0)
 
 
 @inner
