@@ -70,16 +70,28 @@ async def test_an_operator_gets_the_region_that_it_had_at_the_time_and_no_more(t
         own |= (new := judged(1))
         every |= new
         border = round(statistics.median(r["lon"] for r in new.values() if r["lon"]), 2) + 0.005
+        changing = max(row["issued"] for row in new.values())
         it.run("operators", "add", write_regions(tmp_path, border, 180))
-        changed = time.time()
-        every |= (new := {name: r for name, r in judged(2).items() if r["issued"] > changed + 5})
+        changed = time.time() + 5
+        new = {name: row for name, row in judged(2).items() if row["issued"] > changed}
+        until = max(row["issued"] for row in new.values()) + 1e-4
         own |= {name: row for name, row in new.items() if is_east(row, border)}
         client, out = Client(it.status()["api"], it.token("half")), tmp_path / "own.parquet"
-        await client.export("verdicts", out, since=since, until=time.time())
+        await client.export("verdicts", out, since=since, until=until)
     own = {name: row for name, row in own.items() if is_east(row, -180)}
-    rows = [row for row in pq.read_table(out).to_pylist() if row["id"] in every]
+    rows = [r for r in pq.read_table(out).to_pylist() if not changing < r["issued"] <= changed]
     assert 0 < len(own.keys() & new) < len(new)
     assert len(rows) == len(own) and "receptions" not in rows[0]
+    assert all(row.items() <= own[row["id"]].items() for row in rows)
+
+
+async def test_an_operator_gets_its_verdicts_from_an_earlier_releases_archive(cluster, tmp_path):
+    client, out = Client(cluster.status()["api"], cluster.token()), tmp_path / "own.parquet"
+    await client.export("verdicts", out, **cluster.span)
+    span = (f"--{name}={at}" for name, at in cluster.span.items())
+    own = {r["id"]: r for r in exported(cluster, tmp_path, "verdicts", *span) if is_east(r, -180)}
+    rows = pq.read_table(out).to_pylist()
+    assert 0 < len(rows) == len(own)
     assert all(row.items() <= own[row["id"]].items() for row in rows)
 
 
