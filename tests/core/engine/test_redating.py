@@ -95,7 +95,7 @@ def test_a_counter_shows_a_late_messages_repeat_on_another_connection():
 
 
 def test_a_repeat_that_a_guessed_delay_puts_at_an_earlier_sending_is_not_named_for_it():
-    stage = Stage().fly(0, 12, lambda _: cruise(0), by=[0])
+    stage = Stage().fly(0, 12, lambda _: cruise(0), by=range(3), late_s=1)
     stage.send(10, cruise(0), cruise(10), [7], clocked=False)
     stage.model.radios[["behind_s", "delay_s", "delay_spread_s"]][7] = 3, 1, 0.3
     stage.run()
