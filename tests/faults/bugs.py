@@ -361,8 +361,8 @@ BUGS = {
         "a track point comes once",
         "crash-scorer",
         "live/gateway/encoding.py",
-        "track_table(*outcomes)",
-        "track_table(*outcomes).take(np.arange(sum(len(o.tracks) for o in outcomes)) // 2)",
+        "write_ndjson(track_table(*outcomes)",
+        "import numpy; t = track_table(*outcomes); write_ndjson(t.take(numpy.arange(len(t)) // 2)",
     ),
     "tracks lie north": Bug(
         "tracks are where the aircraft are",
