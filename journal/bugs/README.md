@@ -155,6 +155,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [fast-spoof-never-alerted](fast-spoof-never-alerted.md): A claim that moved at 1,500 m/s was never alerted
 - [feeder-clock-step](feeder-clock-step.md): A step of the feeder's clock turned its spool into a flood
 - [feeder-lookup-hangs](feeder-lookup-hangs.md): One name's lookup could hold `skywatch feed` from every node
+- [feeder-test-patches-nodes](feeder-test-patches-nodes.md): A feeder's test failed now and then
 - [few-near-images-convict](few-near-images-convict.md): A few neighbours without their minus sign convict honest aircraft near Greenwich
 - [few-seats-overrule-crowd](few-seats-overrule-crowd.md): One drifting clock convicted an aircraft that a whole hub confirmed
 - [figures-not-rerun](figures-not-rerun.md): Some stated figures were not measured on this code

@@ -97,7 +97,9 @@ def _connect(folder):
         set variable slice = 0;
         create macro slice_of(key) as hash(key) % {slices};
         -- The first release had no `outvoted`, which means the same as false.
-        create macro content_of(v) as hash(struct_update(v, outvoted := v.outvoted is true));
+        -- Engines 1 to 3 had no `basis`, which later gateways add to their verdicts.
+        create macro content_of(v) as hash(struct_update(v, outvoted := v.outvoted is true,
+            basis := if(regexp_matches(v.model, '^e[123]-'), null, v.basis)));
         create macro mine(key) as slice_of(key) = getvariable('slice');
     """)
     _add_deliveries(db, scratch / f"deliveries-in-{slices}")

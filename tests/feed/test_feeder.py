@@ -190,6 +190,7 @@ async def test_a_name_whose_lookup_hangs_does_not_keep_the_feeder_from_the_next(
 
     monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", hanging)
     first = Address("silent.invalid", 1)
+    monkeypatch.setattr(feeder, "random", feeder.random.Random())  # the nodes draw samples too
     monkeypatch.setattr(feeder.random, "sample", lambda targets, _: [first, *targets])
     async with Rig() as rig, feeding(rig, tmp_path / "spool") as (decoder, _):
         await decoder.hear(3)
