@@ -44,10 +44,13 @@ One file for each: how it showed, its cause, and what was tried.
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
+- [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
+- [stepped-counters-misdate-everyone](stepped-counters-misdate-everyone.md): Counters that step back alike get every verdict dated early
 - [streams-pause](streams-pause.md): Streams hang behind two proxies, and pause on a slow link
 - [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
 - [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
 - [unknown-uuid-refused-unproved](unknown-uuid-refused-unproved.md): A node with no majority refused a newly enrolled feeder unread
+- [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
 
 ## Cured, or stated as a limit
 
@@ -448,7 +451,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [upgrade-check-excuses](upgrade-check-excuses.md): The upgrade check excused silence, second verdicts and order
 - [upgrade-leaves-incident-open](upgrade-leaves-incident-open.md): After an upgrade, an incident that was clearing stayed open
 - [upgrade-mixes-formats](upgrade-mixes-formats.md): Formats changed after 2335af33 with no new edition or engine
-- [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
 - [waiting-copy-lost](waiting-copy-lost.md): A crash can cost more than the last second of what one connection alone brought
 - [watch-skips-alerts-on-reconnect](watch-skips-alerts-on-reconnect.md): `watch` lost alerts if it reconnected before its first
 - [weak-transmitter-convicted](weak-transmitter-convicted.md): Without clocks, an honest aircraft with a weak transmitter got an incident

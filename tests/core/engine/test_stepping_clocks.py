@@ -1,12 +1,17 @@
-"""Counters that step, among aircraft that repeat their bytes."""
+"""Counters that step: among aircraft that repeat their bytes, and all at once."""
 
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.records import BACKLOG
-from tests.core.engine.failures import healthy, run
+from skywatch.offline.pipeline import Pipeline
+from skywatch.testbed.simulator.scenario import JUMPS
+from skywatch.testbed.simulator.simulation import START
+from tests.core.engine.failures import as_tables, healthy, run
+from tests.core.engine.mixtures import SKY
 from tests.core.engine.stage import Stage, cruise
 from tests.core.engine.test_promises import BREACHES
 from tests.core.engine.test_repeats import judged
@@ -41,3 +46,22 @@ def sick():
 )
 def test_a_clock_fault_a_minute_breaks_no_promise(sick, breach):
     assert not sick.sql(BREACHES[breach]).fetchall()
+
+
+def alerted_after_every_counter_steps_back(seed, step_s):
+    sizes = {"receivers": 12, "aircraft": 30, "quiet_s": 45, "attacks_per_minute": 20}
+    sky = replace(SKY, seed=seed, world_seed=seed, attacks=JUMPS, faults_per_hour=0, **sizes)
+    world = World(sky)
+    frames, pipeline = world.frames, Pipeline(world.model)
+    after = (frames["server_time"] > START + 40) & (frames["clock"] > 0)
+    frames["clock"][after] -= int(step_s * COUNTS_PER_S)
+    batches = list(world.take_in(frames))
+    db = as_tables(world, batches, list(map(pipeline.judge, batches, world.times)))
+    return set(db.sql("from alerts").fetchall())
+
+
+@pytest.mark.xfail(reason="stepped-counters-hide-spoofs", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("seed", [3, 5], ids=["a spoof is missed", "an honest one is alerted"])
+def test_a_step_of_every_counter_changes_no_alert(seed):
+    sound, stepped = (alerted_after_every_counter_steps_back(seed, step_s) for step_s in (0, 4))
+    assert stepped == sound

@@ -1,0 +1,16 @@
+# Counters that step back alike get every verdict dated early
+
+Found by an independent test of the engine. It is a regression. Eight receivers have prompt feeds, and at 100 s of 330 some counters step back.
+Of about 16,500 messages, these were dated over 1 s early. No alert was lost or false.
+
+| counters | 2335af33 | de2bbcd2 |
+| --- | --- | --- |
+| 4 of 8, by 2 s | 10 | 9,923 |
+| 3 of 8, by 2 s | 0 | 305 |
+| all, by 3 s | 1 | 11,444 |
+
+**Cause, by reading.** Counters that step alike keep their ties to each other, so `ties._share` never upsets them, and blames a sound copy that breaks both
+anchors. The sound counters lose their bounds, and `zeros._level` takes the stepped ones' old bounds as the group's level. The sound counters' own floors
+never moved, which would tell who stepped. When all step it looks like a queue, and `_STANDS_S` had not lifted that after 230 s.
+
+Test: tests/core/learning/radios/test_zeros.py, expected to fail.
