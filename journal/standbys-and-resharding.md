@@ -68,3 +68,11 @@ again, as input that its first tick is owed. Replay needs no special case, since
 We first meant to filter that input by the frames already judged. That would have swallowed a frozen aircraft's repeats, so
 the engine does it, with the rule that it uses for any late copy. In the tests the judged messages now equal those of a run
 with no upgrade, wherever it falls.
+
+## A takeover that seemed to lose evidence
+
+The test of a takeover by another engine fell to 770 clean verdicts, against 796 in a calm run. Changes to judging (41732a62) and dating (de2bbcd2) were suspected, but each gave 797 against 797. The verdicts were lost in the first 8 s, before the takeover.
+
+A shard sent its samples only at the first tick of each second. If its starting backlog was cut at 4.2 s, the rest waited until 5 s. The calibrator's first round then had too few to fit any clock, and every clock came a second late. Where the cut falls is chance, which the new read of the alert log in 7e921119 probably shifted.
+
+A shard now sends what it holds as soon as it has caught up, which costs one more sending for each backlog. Of 20 seeds, 7 started late before, and none does now. Test: `test_the_end_of_a_backlog_goes_at_once_and_later_samples_wait_again` in tests/live/scoring/test_training.py.

@@ -38,6 +38,7 @@ HELD_BYTES: Final = 256 << 20
 _FORMAT: Final = "training/5"
 _LONG_AGO_S: Final = 255  # longer than any tally is kept
 _STEP_S: Final = 0.25
+_CAUGHT_UP_S: Final = 0.15  # behind the clock
 
 
 class _Note(msgspec.Struct, frozen=True, array_like=True):
@@ -73,18 +74,24 @@ def _is_empty(training: Training) -> bool:
 
 
 class Sender:
-    """Holds samples until the second ends, since that is when the calibrator uses them."""
+    """Holds samples until the second ends, since that is when the calibrator uses them.
+
+    The end of a backlog goes at once, to be learned from in the same round as the rest of it.
+    """
 
     def __init__(self, bus: Bus, shard: Shard, clock: Callable[[], float]) -> None:
         self._bus, self._shard, self._clock = bus, shard, clock
-        self._second = 0
+        self._second, self._catching_up = 0, False
         self._held: list[Training] = []
 
     async def send(self, now: float, sites: int, training: Training, spans: Array) -> None:
         """Call this for every tick, even a skipped one, since teachers wait to hear of it."""
         self._held.append(training)
         told, self._second = self._second, _second_of(now)
-        if self._second == told:
+        lag_s = self._clock() - now
+        caught_up = self._catching_up and lag_s < _CAUGHT_UP_S
+        self._catching_up = lag_s > STALE_S or (self._catching_up and not caught_up)
+        if self._second == told and not caught_up:
             return
         training, self._held = joined(self._held), []
         if _is_empty(training) and self._shard.count <= 2:  # then no shard waits for another
@@ -96,7 +103,7 @@ class Sender:
         copies = training.copies[: MESSAGE_BYTES // 2 // training.copies.itemsize]
         parts = [(FOR_CALIBRATOR, no_training()._replace(copies=copies))] if len(copies) else []
         parts.append((FOR_CALIBRATOR, training._replace(copies=copies[:0])))
-        if self._clock() - now <= BEHIND_S:
+        if lag_s <= BEHIND_S:
             parts.append((FOR_LEARNER, no_training()._replace(tallies=training.tallies)))
         for subject, part in parts:
             for note in _packed(_Note(now, self._shard, sites, part, listening)):
