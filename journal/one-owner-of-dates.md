@@ -28,3 +28,6 @@ Most of what is left comes with counters that step in a queue, or with feeds tha
 - **Bounding zeros by any copy's arrival.** After a failover nothing remembered which aircraft looped. We take it that an earlier lap's arrival then served for a later one's counters:
   seed 209 dated the whole crowd 7 s early, and 1,839 verdicts with it. Now only the two tied copies' own arrivals count, and it misdates none.
 - **Taking every published delay for a learned one at a failover.** A counterless feed that had been behind kept that delay once it was prompt, and a cluster dated 151 of 44,677 messages up to 7 s early.
+- **Letting a zero set a delay below the fastest feed's.** In sparse traffic a zero drifts late, and gave one feed a delay of down to -0.15 s. Each round then raised all delays to make up for it,
+  and the zero lowered that one again. Prompt feeds reached 0.48 s, and 7 of 1,439 real LocaRDS messages lost copies or were late, as the importer's test showed.
+  A corrected delay is now at least `FASTEST_S` (`tests/core/learning/radios/test_delays.py`).

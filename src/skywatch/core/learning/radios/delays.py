@@ -75,7 +75,8 @@ def _correct(delays: Array, known: Array, radios: Array, tied: Array) -> None:
         else:
             right = delay_s < SLOW_S
         if not right and -paths.SAME_FLOOR_S < delay_s < LIVE_S:
-            feed.floor, feed.connection, feed.delay_s = path.floor, path.connection, delay_s
+            feed.floor, feed.connection = path.floor, path.connection
+            feed.delay_s = max(delay_s, FASTEST_S)  # less would raise all the others each round
             feed.spread_s = feed.spread_s if known[path.receiver] else _TIED_SPREAD_S
             known[path.receiver] = True
 
