@@ -13,4 +13,9 @@ Of about 16,500 messages, these were dated over 1 s early. No alert was lost or 
 anchors. The sound counters lose their bounds, and `zeros._level` takes the stepped ones' old bounds as the group's level. The sound counters' own floors
 never moved, which would tell who stepped. When all step it looks like a queue, and `_STANDS_S` had not lifted that after 230 s.
 
-Test: tests/core/learning/radios/test_zeros.py, expected to fail.
+**Partial fix.** When two copies arrive together and break a tie, `ties._upset_by_arrivals` upsets the counter that has moved against its own arrivals,
+if the other has not. The three rows became 165, 0 and 11,444. Two other worlds with 4 of 8 have 13 and 10, and one with 2 of 3 fell from 10,661 to 4.
+
+**Still open.** When all step, no tie breaks, so nothing changed. The 165, which end 17 s after the step, are untraced.
+
+Tests: tests/core/learning/radios/test_zeros.py. The one in which all step is expected to fail.

@@ -69,11 +69,15 @@ def test_a_counter_that_steps_in_a_queue_gets_a_new_zero_and_moves_no_other(step
     assert Crowd().hears(5).hears(10, 6).hears(12, 6, stepped).has(stepped)
 
 
-@pytest.mark.xfail(reason="stepped-counters-misdate-everyone", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("feeds", [[0, 1, 2, 3], [4, 5, 6, 7], [0, 2, 4, 6]])
 def test_counters_that_step_back_alike_get_new_zeros_and_move_no_other(feeds):
     stepped = ZEROS + only(feeds, 2)
     assert Crowd().hears(10).hears(30, zeros=stepped).has(stepped)
+
+
+@pytest.mark.xfail(reason="stepped-counters-misdate-everyone", strict=True, raises=AssertionError)
+def test_counters_that_all_step_back_alike_get_new_zeros():
+    assert Crowd().hears(10).hears(30, zeros=ZEROS + 2).has(ZEROS + 2)
 
 
 def test_one_aircraft_ties_nothing():

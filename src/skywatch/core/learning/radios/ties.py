@@ -7,6 +7,8 @@ that the engine gave enters here, so a wrong one cannot vouch for itself.
 - An aircraft that repeats its bytes makes and breaks no tie: two receivers may hear different laps.
 - A counter is *upset* when two aircraft in a row break its ties. That voids all that it said
   before.
+- Counters that step alike keep their ties to each other. So a counter is also upset when it breaks
+  one tie, if it has moved against its own arrivals and the other has not.
 - The first of two tied copies to arrive bounds both zeros. Any other may be of an earlier lap.
 """
 
@@ -32,6 +34,7 @@ _AGREED_S: Final = 0.004
 _APART_RATE: Final = 300e-6  # at which two crystals can part
 _REMEMBERED_S: Final = 600.0
 _TAKES_OVER_S: Final = 0.7
+_JITTER_S: Final = 0.3  # of a steady feed's arrivals
 
 _ANCHOR: Final = np.dtype(
     [
@@ -228,6 +231,8 @@ def _share(
         if not anchor.held or anchor.receiver == copy.receiver or anchor.seen < other.upset_at:
             continue
         sign = _compare(pairs, counters, anchor, copy, reading_s, once)
+        if sign < 0 and _upset_by_arrivals(anchor, copy, reading_s, counters):
+            continue
         if sign > 0:
             seen = min(anchor.seen, copy.server_time)
             _bound(counter, seen - reading_s, aircraft)
@@ -247,6 +252,23 @@ def _share(
     elif broken:
         _miss(counter, copy.server_time, aircraft)
     return agreed > 0
+
+
+@inner
+def _upset_by_arrivals(anchor: Record, copy: Record, reading_s: float, counters: Array) -> bool:
+    """Two copies have broken a tie. Returns whether their arrivals show whose counter stepped."""
+    if abs(copy.server_time - anchor.seen) > _JITTER_S:
+        return False
+    counter, other = counters[copy.receiver], counters[anchor.receiver]
+    moved_s = abs(copy.server_time - reading_s - counter.fresh)
+    other_s = abs(anchor.seen - anchor.reading_s - other.fresh)
+    if min(moved_s, other_s) > _JITTER_S or not 2 * _JITTER_S < max(moved_s, other_s) < math.inf:
+        return False
+    if moved_s > other_s:
+        _upset(counter, copy.server_time)
+    else:
+        _upset(other, anchor.seen)
+    return True
 
 
 @inner
