@@ -105,3 +105,9 @@ So the margin is nearly all of it, except where sites are rounded. We did not wi
 then inside their radius only 92 to 96.5% of the time, not 99.6%, and [blurred towns](bugs/blurred-towns-false-incidents.md) need that doubt.
 
 Well-covered clean messages had fallen from 99.99% to 99.9% for another reason: a position that was sent again on the next beat was sometimes left undecided. With that mended, it is 99.997% in `everyday`.
+
+## The empty checkpoint
+
+d2943130 raised its bound in tests/core/engine/test_snapshot.py from 10,100 to 10,600 bytes. A checkpoint describes each table's fields even if it has no rows, and those fixes added some:
+an aircraft's last tracked point, the time heard and the callsign votes of one with no fix, and a track's doubts of its altitude, its frames and its second place.
+The size went from 10,049 to 10,211 bytes, and is 10,302 at a1ece42b. The rest is headroom. The bound for each memo did not change.

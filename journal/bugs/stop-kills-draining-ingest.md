@@ -16,7 +16,8 @@ The first idea was that any byte read is not calm. But a feeder that never reads
 one such feeder would have taken the full 20 s.
 
 The supervisor now gives ingest 75 s, which is under systemd's 90. Both tests lose nothing. The cost is that a stuck
-ingest node holds a stop up for 75 s, not 5.
+ingest node holds a stop up for 75 s, not 5. The node's own limit later rose to 72 s, which left a busy machine only 3 s to spare.
+So the supervisor's is now 105 s, and the service unit's 150 s.
 
 **Using the whole grace.** Reading ended after 20 s, to leave 30 for the disk. But the two go on side by side, so it now reads for 60 s, and waits for the disk until 72 s.
 Both are seconds and not ticks, since a slow machine's ticks would outlast the supervisor's patience. A stop also ended after three calm seconds, though its port still had connections to hand over, and a port

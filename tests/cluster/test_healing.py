@@ -59,16 +59,18 @@ def test_the_layout_stays_spread_as_machines_die_return_and_are_removed(seed):
     rng = random.Random(seed)
     layout = plan.plan(machines("aaabbbcccc"), rng.choice([40, 4000, 60_000]))
     logs = {node.name for node in layout.with_role(Role.INGEST)}
+    asked = set()
     for _ in range(8):
         mortal = [m.name for m in layout.known_machines if m.name not in ("m0", "m3", "m6")]
         dead = rng.sample(mortal, rng.randint(0, len(mortal)))
         if mortal and rng.random() < 0.3:
-            layout = changes.with_leaver(layout, rng.choice(mortal))
+            asked.add(leaver := rng.choice(mortal))
+            layout = changes.with_leaver(layout, leaver)
         if rng.random() < 0.3:
             layout = changes.with_shards(layout, rng.randint(1, 20))
+        excused = {name for name in asked & {*dead} if not layout.takes_feeders(name)}
         layout = settled(layout, dead)
-        assert {*layout.lost} == {*dead} & {m.name for m in layout.known_machines}
-        assert {*layout.lost} >= {*layout.leavers}
+        assert {*layout.lost} == {*dead} - excused >= {*layout.leavers}
         assert {node.machine for node in layout.nodes} == {*layout.places} - {*dead}
         assert_any_one_could_be_lost(layout)
         assert len({node.name for node in layout.nodes}) == len(layout.nodes)
@@ -134,11 +136,17 @@ def test_the_replacement_of_a_lost_machine_takes_no_node_until_it_runs():
     assert all(node in after.nodes for node in own)
 
 
-def test_a_lost_machine_is_forgotten_only_on_the_administrators_word():
-    layout = settled(plan.plan(machines("aabc"), 20_000), ["m1"])
-    layout = settled(changes.with_leaver(layout, "m1"), ["m1"])
-    assert "m1" in layout.lost
-    layout = settled(changes.relieved(layout, "m1"), ["m1"])
+@pytest.mark.parametrize(
+    ("receivers", "name", "took_feeders"),
+    [(40, "m0", True), (40, "m1", False), (20_000, "m1", True)],
+)
+def test_a_lost_machine_is_forgotten_only_on_the_administrators_word(receivers, name, took_feeders):
+    layout = settled(plan.plan(machines("aabc"), receivers), [name])
+    assert name in layout.lost and layout.takes_feeders(name) == took_feeders
+    layout = settled(changes.with_leaver(layout, name), [name])
+    if took_feeders:
+        assert name in layout.lost
+        layout = settled(changes.relieved(layout, name), [name])
     assert not layout.lost and not layout.leavers
 
 

@@ -31,6 +31,7 @@ class Desk:
         run_init(folder)
         self.config = load_config(folder / "out/m4")
         self.layout, self.dead, self.is_answer_lost = self.config.layout, set(), False
+        self.stopped = set()
         monkeypatch.setattr(machines, "_want", self._want)
         monkeypatch.setattr(machines, "read_status", self._status)
         monkeypatch.setattr(machines, "_wait_until", lambda *_: None)
@@ -52,8 +53,13 @@ class Desk:
             ready=False,
             problems=[],
             machines=[MachineStatus(name=name, layout_version=1) for name in alive],
-            nodes=[node_status(config, spec, 1, NodeHealth([], {"feeders": 0})) for spec in specs],
+            nodes=[node_status(config, spec, 1, self._health(spec)) for spec in specs],
         )
+
+    def _health(self, spec):
+        if spec.name in self.stopped:
+            return NodeHealth(["stopped"])
+        return NodeHealth([], {"feeders": 0})
 
 
 @pytest.fixture
@@ -73,6 +79,15 @@ def test_a_silent_machine_that_took_feeders_is_given_up_only_if_asked(
     assert desk.layout == before
     assert not desk.run(verb, *words, "--lose-backlog").exception
     assert desk.layout != before
+
+
+def test_a_live_machine_whose_dead_ingest_node_may_hold_a_backlog_is_removed_only_if_asked(desk):
+    before = desk.layout
+    desk.stopped = {node.name for node in before.with_role(Role.INGEST) if node.machine == "m1"}
+    assert "--lose-backlog" in str(desk.run("remove", "m1").exception)
+    assert desk.layout == before
+    assert not desk.run("remove", "m1", "--lose-backlog").exception
+    assert desk.layout.leavers == ["m1"]
 
 
 def test_a_dead_machine_that_took_no_feeders_is_removed_with_no_question(desk):

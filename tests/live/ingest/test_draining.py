@@ -19,7 +19,7 @@ from tests.live.ingest.test_node import messages
 
 def test_the_supervisor_outwaits_the_longest_stop():
     assert ingest.STOP_READING_S + ingest.LAST_COMMIT_TICKS * ingest.TICK_S < ingest.STOP_S
-    assert ingest.STOP_S < INGEST_GRACE_S
+    assert ingest.STOP_S < 0.7 * INGEST_GRACE_S
 
 
 async def test_a_stop_reads_a_backlog_that_the_usual_rate_would_take_a_minute_over():

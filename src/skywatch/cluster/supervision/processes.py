@@ -20,8 +20,8 @@ from skywatch.cluster.config import Config, NodeSpec, Role
 from skywatch.cluster.roles import rank_of
 
 STOP_GRACE_S: Final = 5.0
-INGEST_GRACE_S: Final = 75.0
-"""Longer than an ingest node's own limits on its stop, and shorter than systemd's 90 s."""
+INGEST_GRACE_S: Final = 105.0
+"""Longer than an ingest node's own limits on its stop, and under the service unit's 150 s."""
 SCORER_GRACE_S: Final = 45.0
 """Longer than a writer stays for a standby with another engine."""
 LONGEST_RESTART_WAIT_S: Final = 5.0

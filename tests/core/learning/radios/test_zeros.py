@@ -109,3 +109,13 @@ def test_a_feed_that_was_behind_at_a_failover_loses_that_delay_once_it_is_prompt
         calibrator.observe(training, np.zeros(FEEDS, SPAN), model)
         radio = calibrator.publish(now)[0]
     assert not radio["behind_s"] and radio["delay_s"] < 0.1
+
+
+@pytest.mark.parametrize("late_s", [0, 6])
+@pytest.mark.parametrize("wrong", [[0], [0, 1], [0, 1, 2]])
+def test_a_minoritys_early_bounds_move_no_other_zero_if_no_message_came_then(wrong, late_s):
+    crowd, sound = Crowd().hears(5).hears(10, late_s), slice(len(wrong), None)
+    for ahead_s in [6] * 15 + [0] * 20:
+        crowd.hears(1, late_s, ZEROS - only(wrong, ahead_s))
+        assert np.abs(crowd.radios["zero"] - ZEROS)[sound].max() < 0.1
+    assert crowd.has(ZEROS)
