@@ -59,6 +59,14 @@ def test_a_bad_fix_of_one_second_opens_no_incident(make, km):
     assert not stage.incidents
 
 
+def test_where_neighbours_are_spoofed_a_jump_is_alerted_at_its_fourth_message():
+    stage = with_zone(Stage(), ZoneKind.AREA, cruise(0), 150)
+    stage.fly(0, 20).fly(20, 25, claim=north(2)).run()
+    assert opened_at(stage) == [pytest.approx(21.6, abs=0.1)]
+    confirmed = [change for change in stage.incidents if change.confidence == "confirmed"]
+    assert 21 < confirmed[0].issued - T0 < 22.5
+
+
 def bad_fix_among_spoofed_neighbours(stage, km):
     with_zone(stage, ZoneKind.AREA, cruise(0), 150).fly(0, 20).fly(21.5, 30)
     for k, t in enumerate((20, 20.45, 20.95)):
