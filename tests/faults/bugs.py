@@ -352,7 +352,7 @@ BUGS = {
     ),
     "closings are unconfirmed": Bug(
         "confidence only rises",
-        "crash-two-replicas",
+        "long-freeze-machine",
         "core/engine/judging/wording.py",
         '"confirmed" if row["confirmed"] else',
         '"confirmed" if row["confirmed"] and change not in _ENDINGS else',
