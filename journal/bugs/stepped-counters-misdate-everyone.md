@@ -19,3 +19,6 @@ if the other has not. The three rows became 165, 0 and 11,444. Two other worlds 
 **Still open.** When all step, no tie breaks, so nothing changed. The 165, which end 17 s after the step, are untraced.
 
 Tests: tests/core/learning/radios/test_zeros.py. The one in which all step is expected to fail.
+
+**A fault of that cure.** With every feed 6 s behind, two counters that jumped 6 s ahead seemed the sound ones, and moved all other zeros. Arrivals now decide nothing for a feed that is queued.
+Going by a counter's last proven copy was tried first, and failed: counters that step alike prove each other.

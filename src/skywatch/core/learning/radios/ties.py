@@ -8,7 +8,8 @@ that the engine gave enters here, so a wrong one cannot vouch for itself.
 - A counter is *upset* when two aircraft in a row break its ties. That voids all that it said
   before.
 - Counters that step alike keep their ties to each other. So a counter is also upset when it breaks
-  one tie, if it has moved against its own arrivals and the other has not.
+  one tie, if it has moved against its own arrivals and the other has not. A queue moves arrivals
+  too, so this is not asked of feeds that have one.
 - The first of two tied copies to arrive bounds both zeros. Any other may be of an earlier lap.
 """
 
@@ -139,7 +140,7 @@ def _note(
         message.seen = min(message.seen, seen)
         tied = False
         if copy.flags & CLOCKED and _leads(counter, copy, reading_s):
-            tied = _share(message, copy, reading_s, once, counters, pairs)
+            tied = _share(radios, message, copy, reading_s, once, counters, pairs)
             if not aside:
                 _hold(message.latest if message.first.held else message.first, copy, reading_s)
         if once and copy.flags & (BACKLOG | CLOCKED) != BACKLOG:
@@ -220,7 +221,13 @@ def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
 
 @inner
 def _share(
-    message: Record, copy: Record, reading_s: float, once: bool, counters: Array, pairs: Array
+    radios: Array,
+    message: Record,
+    copy: Record,
+    reading_s: float,
+    once: bool,
+    counters: Array,
+    pairs: Array,
 ) -> bool:
     """Returns whether it bore out a tie."""
     counter, aircraft = counters[copy.receiver], copy.head & 0xFFFFFF
@@ -231,7 +238,8 @@ def _share(
         if not anchor.held or anchor.receiver == copy.receiver or anchor.seen < other.upset_at:
             continue
         sign = _compare(pairs, counters, anchor, copy, reading_s, once)
-        if sign < 0 and _upset_by_arrivals(anchor, copy, reading_s, counters):
+        queued = radios[copy.receiver].queued or radios[anchor.receiver].queued
+        if sign < 0 and not queued and _upset_by_arrivals(anchor, copy, reading_s, counters):
             continue
         if sign > 0:
             seen = min(anchor.seen, copy.server_time)
