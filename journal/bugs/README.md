@@ -203,6 +203,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [import-warps-mixed-clocks](import-warps-mixed-clocks.md): `import beast` warps time when GPS clocks and counters are mixed
 - [import-warps-staggered-captures](import-warps-staggered-captures.md): `import beast` misdated captures that did not start and stop together
 - [incident-stale-when-cut-off](incident-stale-when-cut-off.md): An out-of-date incident came with no `delayed`
+- [inherited-zero-outlives-counter](inherited-zero-outlives-counter.md): After a restart of everything, old zeros made every feed seem hours behind
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
 - [jammed-aircraft-vanish](jammed-aircraft-vanish.md): Jammed aircraft vanished
 - [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius

@@ -59,6 +59,12 @@ def test_zeros_outlast_a_queue_of_every_feed_and_a_failover():
     assert crowd.hears(40, 20).has(ZEROS) and crowd.radios["queued"].all()
 
 
+def test_counters_that_restarted_while_no_calibrator_ran_get_new_zeros():
+    crowd, restarted = Crowd().hears(5), ZEROS + 900 + np.arange(FEEDS)
+    crowd.zeros = Zeros(crowd.radios)
+    assert crowd.hears(5, zeros=restarted).has(restarted) and not crowd.radios["queued"].any()
+
+
 def test_a_feed_is_no_longer_queued_once_it_is_prompt():
     assert not Crowd().hears(10, only([0], 4)).hears(20).radios["queued"].any()
 

@@ -207,13 +207,21 @@ def _is_repeat(message: Record, copy: Record, reading_s: float) -> bool:
 
 
 @inner
+def _outlived(counter: Record, copy: Record, reading_s: float) -> bool:
+    """Whether its first copy shows that a zero from an earlier calibrator is of another run."""
+    if counter.seen or counter.bound == math.inf:
+        return False
+    return not -LIVE_S < copy.server_time - reading_s - counter.bound < copy.lag_s + _REMEMBERED_S
+
+
+@inner
 def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
     """A slower connection would tell of a step a second time, and of the run before it."""
     own = copy.connection == counter.leading and copy.server_time >= counter.seen
     ahead = reading_s > counter.reading_s and copy.server_time >= counter.seen
     if not (own or ahead or copy.server_time > counter.seen + LIVE_S):
         return False
-    if own and reading_s < counter.reading_s - LIVE_S:
+    if (own and reading_s < counter.reading_s - LIVE_S) or _outlived(counter, copy, reading_s):
         _upset(counter, copy.server_time)
     counter.leading, counter.seen, counter.reading_s = copy.connection, copy.server_time, reading_s
     return True
