@@ -111,3 +111,16 @@ Well-covered clean messages had fallen from 99.99% to 99.9% for another reason: 
 d2943130 raised its bound in tests/core/engine/test_snapshot.py from 10,100 to 10,600 bytes. A checkpoint describes each table's fields even if it has no rows, and those fixes added some:
 an aircraft's last tracked point, the time heard and the callsign votes of one with no fix, and a track's doubts of its altitude, its frames and its second place.
 The size went from 10,049 to 10,211 bytes, and is 10,302 at a1ece42b. The rest is headroom. The bound for each memo did not change.
+
+## Engine 5 against 2335af33, at peak
+
+`skywatch bench peak --set duration_s=90 --set other_frames=6`, three runs each in turn, on 32 AMD EPYC cores. The host was busy during each commit's dearest run.
+
+| | 2335af33 | df214bce |
+| --- | --- | --- |
+| cores | 2.83, 3.02, 2.50 | 3.31, 2.61, 2.61 |
+| memory, GiB | 3.44, 3.77, 3.77 | 4.03, 3.92, 3.83 |
+| verdict p99, s | 1.85, 1.86, 1.85 | 1.90, 1.85, 1.85 |
+| of 30 attacks, alerted in 5 s | 26, 26, 27 | 27, 27, 28 |
+| honest verdicts clean | 86.1 to 86.2% | 86.1% |
+| wrong answers | none | none |
