@@ -28,6 +28,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
+- [new-engine-repeats-point](new-engine-repeats-point.md): A change of engine repeated a track point
 - [new-writer-misses-points](new-writer-misses-points.md): A new writer's first track points missed an incident's distant operators
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
