@@ -5,6 +5,7 @@ UUIDs and operators' tokens are long random secrets, and only their SHA-256 dige
 """
 
 import hashlib
+import math
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, Final, Literal, TypeAlias, get_args
 
@@ -214,7 +215,7 @@ class Registry:
         self.invitations: dict[bytes, Invitation] = {}
         self.newest_rows: dict[str, int] = {}  # by receiver's id
         self.settings = Settings()
-        self.retention_set = 0.0  # when an administrator last changed it
+        self.retention_set = 0.0  # when an administrator last set or shortened it
         self.layout: Layout | None = None
         self.listed: dict[str, bytes | None] = {}  # a digest of each item in the last files
         self.restored = False  # from a backup, and not yet said to replace the cluster it came from
@@ -293,7 +294,8 @@ class Registry:
             self._set_owner(receiver_id, owner)
         self.invitations.update((each.digest, each) for each in change.invitations)
         days, self.settings = self.settings.retention_days, change.settings or self.settings
-        if change.author and not change.restored and days != self.settings.retention_days:
+        is_shorter = (self.settings.retention_days or math.inf) < (days or math.inf)
+        if change.author and not change.restored and is_shorter:
             self.retention_set = change.author.time
         self.layout = change.layout or self.layout
         self.listed.update(change.listed)

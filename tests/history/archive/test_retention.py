@@ -160,3 +160,15 @@ def test_a_retention_that_is_set_after_a_long_stop_counts_it(run):
         assert await leap(rig, 0)
 
     run(story)
+
+
+def test_lengthening_a_retention_under_fast_clocks_deletes_nothing(run):
+    async def story(rig):
+        rig.registry.apply(Change(settings=Settings(retention_days=30)))
+        await asyncio.sleep(220)
+        await leap(rig, 365)
+        author = Author(rig.now(), "somebody")
+        rig.registry.apply(Change(settings=Settings(retention_days=60), author=author))
+        assert not await leap(rig, 0)
+
+    run(story)
