@@ -38,7 +38,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
-- [short-export-misses-named-id](short-export-misses-named-id.md): A short period's export could lack an id that a verdict names
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
 - [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
@@ -370,6 +369,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [shared-address-called-wild](shared-address-called-wild.md): Honest aircraft that share an address were convicted of hopping
 - [shared-address-hides-spoof](shared-address-hides-spoof.md): A spoof on an address that two others share was missed
 - [shared-uuid-takes-turns](shared-uuid-takes-turns.md): Two stations with one UUID took turns, and were never quarantined
+- [short-export-misses-named-id](short-export-misses-named-id.md): A short period's export could lack an id that a verdict names, or repeat its neighbour's row
 - [short-gap-opens-jamming](short-gap-opens-jamming.md): A gap of 3 s in a region's feeds opened a jamming event
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [shrink-strands-archive](shrink-strands-archive.md): Removals that overlapped stopped all three archivers of a segment before it was copied

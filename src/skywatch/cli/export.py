@@ -24,7 +24,7 @@ from skywatch.core.engine.tables import track_table, verdict_table
 from skywatch.formats.alerts import alert_table, event_table
 from skywatch.history.archive import export
 from skywatch.history.archive.episodes import steps_from
-from skywatch.history.archive.heard import NEAR_S, NO_ID
+from skywatch.history.archive.heard import NO_ID
 from skywatch.history.archive.past import History
 from skywatch.history.archive.recording import Recording
 from skywatch.history.archive.selection import ALWAYS, Selection
@@ -194,9 +194,7 @@ async def _gather(
         if selection.areas:
             inside = await export.spells_in(history, extent, selection)
             selection = Selection(selection.period, (*selection.spells, inside))
-        rows = await export.rows_within(
-            history.store, extent, selection.sent_within.widened(NEAR_S)
-        )
+        rows = await export.rows_within(history.store, extent, export.with_twins(selection))
         ids = [receiver.id for receiver in registry.receivers]
         scratch = tempfile.TemporaryDirectory(prefix=f"{out.name}.", dir=out.parent)
         recording = Recording(Path(stack.enter_context(scratch)), rows, ids, selection)

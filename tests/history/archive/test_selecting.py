@@ -3,6 +3,7 @@
 import asyncio
 import csv
 import math
+from itertools import pairwise
 from types import SimpleNamespace
 
 import msgspec
@@ -88,6 +89,49 @@ def test_a_selection_gives_the_same_rows_as_a_filter_of_everything(
     run(story, shards=2)
 
 
+def random_selection(random):
+    def period():
+        return Period(*np.sort(START + random.uniform(-20, 220, 2)))
+
+    spells = Spells([(int(each), period()) for each in random.choice(AIRCRAFT, 6)])
+    box = Box(*random.uniform(-2, 0, 2), *random.uniform(0, 2, 2))
+    timed, spelled, boxed = random.random(3) < 0.6
+    return Selection(period() if timed else ALWAYS, (spells,) * int(spelled), (box,) * int(boxed))
+
+
+@pytest.mark.parametrize("running_s", [20, 110, 200])
+def test_any_selection_is_a_filter_of_the_whole_however_much_is_archived(
+    run, tmp_path_factory, running_s
+):
+    async def story(rig):
+        rig.tracked = 3
+        await asyncio.sleep(running_s)
+        rig.pipeline.kill()
+        extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
+        rows, found = written(rig), 0
+        for selection in (random_selection(rig.random) for _ in range(12)):
+            for kind in (export.verdicts, export.tracks):
+                whole = [t.filter(selection.has(t)) async for t in kind(history, extent)]
+                chosen = [table async for table in kind(history, extent, selection)]
+                wanted, got = (
+                    sorted(str(row) for table in each for row in table.to_pylist())
+                    for each in (whole, chosen)
+                )
+                assert got == wanted
+                found += len(got)
+            receivers = [*map(str, range(RECEIVERS))]
+            recording = Recording(tmp_path_factory.mktemp("r"), len(rows), receivers, selection)
+            await export.gather(history, extent, selection, recording, False)
+            wanted = selection.period.has(sent(rows)) & selection.in_spells(
+                rows["head"], sent(rows)
+            )
+            ids = np.concatenate([*recording.frames()])["id"]
+            assert sorted(ids) == rows["id"][wanted].tolist()
+        assert found
+
+    run(story, shards=2)
+
+
 @pytest.mark.parametrize("count", [60, 600])
 def test_an_old_period_is_sought_only_in_the_blocks_that_reach_back_to_it(monkeypatch, count):
     """Segment 31 has a backlog of that time, and the manifest of 47 could not be read."""
@@ -132,50 +176,48 @@ def test_an_old_period_is_sought_only_in_the_blocks_that_reach_back_to_it(monkey
     assert opened == [9, 10, *range(31, 35), *range(47, 51)]
 
 
-@pytest.mark.parametrize(("judged_at", "ids", "reads"), [(100, [], 3), (400, [1], 1)])
-def test_ten_minutes_are_read_only_for_a_reception_with_no_verdict_of_its_time(
-    monkeypatch, tmp_path, judged_at, ids, reads
+def twins_and_verdicts(random, messages=300):
+    """Each message comes on two connections, up to minutes apart. Verdicts name either copy, both
+    or neither, and bear the time of the one that was judged."""
+    rows = np.zeros((messages, 2), RECEPTION)
+    rows["id"], rows["connection"] = np.arange(rows.size).reshape(rows.shape), [1, 2]
+    rows["head"] = 0x8D000000 | random.choice(AIRCRAFT, (messages, 1))
+    rows["body"] = rows["clock"] = np.arange(1, messages + 1)[:, None]
+    rows["flags"], rows["server_time"] = CLOCKED, random.uniform(0, 3000, (messages, 1))
+    rows["server_time"][:, 1] += random.choice([0.1, 5, 20, 500], messages)
+    rows = rows.ravel()
+    verdicts = [
+        {
+            "frame": f"{row['head']:08x}{row['body']:014x}000000",
+            "time": row["server_time"],
+            "issued": row["server_time"] + 1,
+            "receptions": [row["id"]] if random.random() < 0.7 else [-5],
+        }
+        for row in rows[random.random(len(rows)) < 0.7]
+    ]
+    return rows, pa.Table.from_pylist(verdicts)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_periods_that_meet_have_the_rows_and_ids_of_the_whole_export(
+    monkeypatch, tmp_path_factory, seed
 ):
-    """If it has one, its bytes were sent again, and the earlier row is another reception's."""
-    rows, judged, asked = np.zeros(2, RECEPTION), np.zeros(1, heard._JUDGED), []
-    rows["id"], rows["server_time"], rows["connection"] = [0, 1], [100, 400], [1, 2]
-    rows["flags"], rows["clock"] = CLOCKED, [7, 7 + (judged_at == 400)]
-    judged["time"] = judged_at
+    random = np.random.default_rng(seed)
+    rows, verdicts = twins_and_verdicts(random)
 
-    async def traffic(_history, _extent, period, _aircraft, **_):
-        asked.append(period)
-        yield heard.Heard(rows[period.has(sent(rows))], judged=judged[period.has(judged["time"])])
+    async def traffic(_history, _extent, period, aircraft, **_):
+        wanted = np.isin(rows["head"] & 0xFFFFFF, [*(aircraft or AIRCRAFT)])
+        yield heard.of(rows[wanted], verdicts, (), period)
 
-    monkeypatch.setattr(export, "traffic", traffic)
-    recording = Recording(tmp_path, 2, "a", selection := Selection(Period(399, 401)))
-    asyncio.run(export.gather(None, None, selection, recording, False))
-    assert np.concatenate([*recording.frames()])["id"].tolist() == ids and len(asked) == reads
-
-
-SPARE = pytest.mark.xfail(reason="short-export-misses-named-id", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize(
-    "verdicts",
-    [[(400, 420, [1])], pytest.param([(400, 401, [9]), (420, 421, [1])], marks=SPARE)],
-    ids=["judged late", "judged again"],
-)
-def test_a_short_export_has_the_id_that_a_verdict_names(monkeypatch, tmp_path, verdicts):
-    rows = np.zeros(2, RECEPTION)
-    rows["id"], rows["server_time"], rows["connection"] = [0, 1], [400, 420], [1, 2]
-    rows["flags"], rows["clock"] = CLOCKED, 7
-    columns = "frame", "time", "issued", "receptions"
-    table = pa.Table.from_pylist(
-        [dict(zip(columns, ("00" * 14, *v), strict=True)) for v in verdicts]
-    )
-
-    async def traffic(_history, _extent, period, _aircraft, **_):
-        yield heard.of(rows, table, (), period)
+    def exported(period):
+        selection = Selection(period)
+        recording = Recording(tmp_path_factory.mktemp("scratch"), len(rows), "a", selection)
+        asyncio.run(export.gather(None, None, selection, recording, False))
+        return np.concatenate([*recording.frames()])[["id", "server_time"]].tolist()
 
     monkeypatch.setattr(export, "traffic", traffic)
-    recording = Recording(tmp_path, 2, "a", selection := Selection(Period(399, 401)))
-    asyncio.run(export.gather(None, None, selection, recording, False))
-    assert np.concatenate([*recording.frames()])["id"].tolist() == [1]
+    edges = [-math.inf, *np.sort(random.uniform(0, 3500, 100)), math.inf]
+    assert [row for each in pairwise(edges) for row in exported(Period(*each))] == exported(ALWAYS)
 
 
 def alert(aircraft, state, time, area_event=None):

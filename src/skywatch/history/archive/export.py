@@ -27,7 +27,6 @@ from skywatch.history.archive.twins import SAME_WITHIN_S
 from skywatch.storage.log import Store
 from skywatch.storage.log.search import bisect_numbers
 
-_SHORT_S: Final = 300.0
 _GAP_S: Final = 10.0  # between two verdicts in an area, over which the aircraft is taken to stay
 
 
@@ -96,24 +95,16 @@ async def gather(
     other_frames: bool,
     advance: Callable[[int], None] = lambda rows: None,
 ) -> None:
-    """Gives the recording the selected receptions, and any twins of them.
-
-    A twin is seldom dated over a few seconds apart, and the later one then has no verdict of about
-    its time. So for a short period, the ten minutes around it are read only for aircraft in doubt.
-    """
-    period, aircraft = selection.sent_within, selection.aircraft
-    near, wide = period.widened(heard.NEAR_S), period.widened(SAME_WITHIN_S)
-    is_short, doubts = period.until - period.since <= _SHORT_S, heard.Doubts(period)
-    first = near if is_short else wide
-    async for found in traffic(history, extent, first, aircraft, other_frames=other_frames):
+    """Gives the recording the selected receptions, and all that may be twins of them."""
+    period, aircraft = with_twins(selection), selection.aircraft
+    async for found in traffic(history, extent, period, aircraft, other_frames=other_frames):
         await asyncio.to_thread(recording.add, found)
         advance(len(found.receptions))
-        if is_short:
-            doubts.add(found)
-    if doubtful := doubts.aircraft():
-        for side in (Period(wide.since, near.since), Period(near.until, wide.until)):
-            async for found in traffic(history, extent, side, doubtful):
-                recording.add(found)
+
+
+def with_twins(selection: Selection) -> Period:
+    """Nothing in a period shows whether a row has a twin outside it."""
+    return selection.sent_within.widened(SAME_WITHIN_S)
 
 
 async def spells_in(history: History, extent: Extent, selection: Selection) -> Spells:

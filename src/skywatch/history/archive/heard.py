@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 
 from skywatch.base.jit import Array
 from skywatch.base.records import join
-from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, TURN
+from skywatch.core.intake.records import RECEPTION
 from skywatch.history.archive.manifest import OTHER_FRAMES
 from skywatch.history.archive.selection import ALWAYS, Period
 from skywatch.history.archive.sources import Fetched
@@ -22,19 +22,14 @@ from skywatch.history.archive.tables.verdicts import with_floats
 
 NO_ID: Final = -1
 """Of a recorded frame that is no reception."""
-NEAR_S: Final = 8.0
-"""Twins are this close in time, if either has a verdict within half of it."""
 NAMED: Final = np.dtype([("id", "i8"), ("head", "u4")])
 
-_JUDGED: Final = np.dtype([("time", "f8"), ("body", "u8"), ("head", "u4")])
-_NEEDED: Final = ("frame", "time", "issued", "receptions", "message")
-_MIXER: Final = np.uint64(0x9E3779B97F4A7C15)
+_NEEDED: Final = ("frame", "time", "receptions", "message")
 
 
 class Heard(NamedTuple):
     receptions: Array  # RECEPTION
     named: Array = np.zeros(0, NAMED)  # by verdicts; they may be of other rows than these
-    judged: Array = np.zeros(0, _JUDGED)
 
 
 def in_part(fetched: Fetched, aircraft: Aircraft, period: Period) -> Heard:
@@ -51,8 +46,8 @@ def in_part(fetched: Fetched, aircraft: Aircraft, period: Period) -> Heard:
     )
     implied = np.empty(used.sum(), NAMED)
     implied["id"], implied["head"] = receptions["id"][used], receptions["head"][used]
-    spelled, judged = _of_verdicts(verdicts, verdicts["frame"], period)
-    return Heard(_with_others(receptions, others, period), join([implied, spelled]), judged)
+    spelled = _named_by(verdicts, verdicts["frame"])
+    return Heard(_with_others(receptions, others, period), join([implied, spelled]))
 
 
 def of(
@@ -62,61 +57,14 @@ def of(
     receptions = _with_others(receptions.compress(period.has(sent(receptions))), others, period)
     if not verdicts:
         return Heard(receptions)
-    return Heard(receptions, *_of_verdicts(verdicts, from_hex(verdicts["frame"]), period))
+    return Heard(receptions, _named_by(verdicts, from_hex(verdicts["frame"])))
 
 
-class Doubts:
-    """Finds the receptions of a period that may have a twin which was dated long before them."""
-
-    def __init__(self, period: Period) -> None:
-        self._period = period
-        self._rows: list[Array] = []
-        self._judged: list[Array] = []
-
-    def add(self, heard: Heard) -> None:
-        rows = heard.receptions
-        rows = rows.compress(self._period.has(sent(rows)) & (rows["id"] != NO_ID))
-        self._rows.append(_in_doubt(rows, heard.judged))
-        self._judged.append(heard.judged)
-
-    def aircraft(self) -> frozenset[int]:
-        rows = _in_doubt(join(self._rows, RECEPTION), join(self._judged, _JUDGED))
-        return frozenset(np.unique(rows["head"] & 0xFFFFFF).tolist())
-
-
-def _in_doubt(rows: Array, judged: Array) -> Array:
-    """Those with no verdict of about their time, and those that no counter dates if they came in
-    a backlog or repeat their bytes."""
-    if not len(rows) or not len(judged):
-        return rows
-    judged = judged.compress(np.isfinite(judged["time"]))
-    keys = np.sort(np.append(_keys(judged, judged["time"]), np.inf))
-    wanted = _keys(rows, sent(rows))
-    after = keys[np.searchsorted(keys, wanted - NEAR_S / 2 * 1j)]
-    found = (after.real == wanted.real) & (after.imag <= wanted.imag + NEAR_S / 2)
-    flags = rows["flags"]
-    return rows.compress(
-        ~found | (flags & CLOCKED == 0) & ((flags & BACKLOG != 0) | (flags >= TURN))
-    )
-
-
-def _keys(rows: Array, times: Array) -> Array:
-    """NumPy orders these by frame, and then by time."""
-    keys: Array = ((rows["body"] * _MIXER ^ rows["head"]) * _MIXER >> np.uint64(11)).astype(complex)
-    keys.imag = times
-    return keys
-
-
-def _of_verdicts(
-    verdicts: pa.Table, frames: pa.ChunkedArray, period: Period
-) -> tuple[Array, Array]:
-    judged, lists = np.empty(len(verdicts), _JUDGED), verdicts["receptions"]
-    judged["head"], judged["body"] = heads_and_bodies(frames)
-    judged["time"] = verdicts["time"].to_numpy()
+def _named_by(verdicts: pa.Table, frames: pa.ChunkedArray) -> Array:
+    (heads, _), lists = heads_and_bodies(frames), verdicts["receptions"]
     named = np.empty(len(ids := pc.list_flatten(lists)), NAMED)
-    named["id"], named["head"] = ids, judged["head"][pc.list_parent_indices(lists).to_numpy()]
-    is_prompt = verdicts["issued"].to_numpy() < period.until  # or it may name a copy from after it
-    return named, judged.compress(period.has(judged["time"]) & is_prompt)
+    named["id"], named["head"] = ids, heads[pc.list_parent_indices(lists).to_numpy()]
+    return named
 
 
 def _with_others(receptions: Array, others: Iterable[Array], period: Period) -> Array:
