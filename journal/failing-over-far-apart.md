@@ -120,7 +120,7 @@ We made their worlds again from the seeds.
 
 ## The second eighteen
 
-The question was whether the finished release keeps every promise. Eight clusters ran side by side at a475bf61, for 207 core-hours, and [guarantees.md](../docs/guarantees.md#losing-a-data-centre) has their figures.
+The question was whether the finished release keeps every promise. Eight clusters ran side by side at a475bf61, for 207 core-hours, and [data-centre-runs.md](data-centre-runs.md#losing-a-data-centre) has their figures.
 With even feeders, no answer was wrong and `delayed` never came late, but [one cut missed 5 s](bugs/far-link-stalls.md). With uneven ones, the cuts of the day's first visit had put 750 to 1,360 messages of 13 million against both orders. Now it was one of 57 million.
 
 | seen with uneven feeders | what is known |

@@ -100,4 +100,4 @@ Any that is not clean starts the count again, since it does not say which track 
 
 **Left.** A crash of the old writer still waits for the save. So does a stop in the seconds, every half hour, in which a standby makes its salvage anew.
 
-[guarantees.md](../docs/guarantees.md#with-uneven-feeders) has a later run, with its promises checked.
+[data-centre-runs.md](data-centre-runs.md#with-uneven-feeders) has a later run, with its promises checked.

@@ -138,7 +138,20 @@ What does it cost the whole, and does the whole still outlive the cut and catch 
     skywatch bench world --near --set seed=48109 --set quiet_s=60 --fault cut-off --fault-after 60
 
 One run at c794dec1 with 12 shards, in about 110 core-hours. Links were as before, but with BBR. The cut began within 0.3 s of its spoofs, and also parted that data centre from the timed clients.
-[The manual](../docs/performance.md#world) has the figures.
+Each of 24 machines gave it four cores, in three data centres 20, 40 and 80 ms apart with 0.1% loss, TLS and BBR.
+Their tunnel's processor time is not counted.
+
+| | the minute before | cut off for ten minutes | the ten minutes after |
+| --- | --- | --- | --- |
+| cores | 44 to 47 | 42 to 50 | 51 to 64 |
+| memory, GiB | 59 to 65 | 66 to 76 | up to 103 |
+| verdict p99 of each 10 s | 2.1 to 4.6 s | 2.0 to 10.7 s; over 5 in 9 of 60 | 2.7 to 9.6 s; over 5 in 7 of 60 |
+| the busiest link, Gbit/s | 0.8 | 1.5 | 7.5, and over 2 for a minute |
+
+- In the cut, 95% of attacks were alerted in 5 s, with a median of 3.0 s. Its late 90 s came as other tenants took over a third of two machines' time.
+- At the end the archive was 550 s behind, and `delayed` and `partial` still came and went.
+- None of 461,000 timed messages lacked a verdict, and no honest aircraft was alerted. But 2,270 got a second, late verdict. Eight of those came in under ten minutes, which [is wrong](../docs/ordering.md).
+- A cut-off ingest node holds about 2 GB every six minutes. Once that takes half of its free disk it stops reading, so only its feeders' other connections are recorded.
 
 | | the second visit | the third |
 | --- | --- | --- |

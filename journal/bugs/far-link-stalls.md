@@ -7,7 +7,7 @@
 - Lanes [leapt while in use](../failing-over-far-apart.md#where-lanes-are-led-meanwhile), and could end up led from far away.
 - A writer [waited 1.5 s for a standby](../failing-over-far-apart.md#the-answer) that had called its takeover off.
 
-**What is left.** With no fault, a gateway is up to 1.2 s behind at peak, and `delayed` begins at 1.75 s. In [36 losses, a healing and an upgrade](../../docs/guarantees.md#losing-a-data-centre) on nine machines, these remained:
+**What is left.** With no fault, a gateway is up to 1.2 s behind at peak, and `delayed` begins at 1.75 s. In [36 losses, a healing and an upgrade](../data-centre-runs.md#losing-a-data-centre) on nine machines, these remained:
 
 | when | why, as far as is known | not tried |
 | --- | --- | --- |
