@@ -13,6 +13,7 @@ stays 179 s ahead, and `_shifted` in importers/merging.py lets no later frame be
 **Control.** With no flipped bit, no frame is over 2 s out and no verdict is late. A lasting step of 20 or 100 s is also laid correctly.
 
 **Fix.** A timestamp that does not lie between its two neighbours, while they agree, counts as none. That also cures one that is behind, after which a capture by itself gained that much time.
-Two strays in a row are still taken for a step. In the same eight captures no frame is now over 2 s out, and no verdict is late.
+That left two strays in a row, which passed for a step and gained 179 s. So up to eight now count as none, if the clock then leaps back.
+A running median was the first idea, but in a sparse capture it hides a stray of a few seconds. In the same eight captures no frame is now over 2 s out, and no verdict is late.
 
-**Test.** `test_no_time_passes_for_one_stray_timestamp` in tests/offline/importers/test_import.py.
+**Test.** `test_no_time_passes_for_one_stray_timestamp` and the next in tests/offline/importers/test_import.py.

@@ -73,6 +73,15 @@ def test_no_time_passes_for_one_stray_timestamp(tmp_path, monkeypatch, out_s, re
         assert times_in(tmp_path / "capture").tolist() == [n - (n == stray) for n in range(10)]
 
 
+@pytest.mark.parametrize("count", [2, 8])
+@pytest.mark.parametrize("out_s", [179, -179, 5000])
+def test_nor_for_several_in_a_row(tmp_path, out_s, count):
+    strays = np.isin(sent_s := np.arange(30), range(10, 10 + count))
+    (tmp_path / "capture").write_bytes(capture_of((500 + sent_s + out_s * strays) * 12_000_000))
+
+    assert times_in(tmp_path / "capture").tolist() == np.where(strays, 9, sent_s).tolist()
+
+
 @pytest.mark.parametrize("option", [False, True])
 def test_each_capture_shows_its_own_kind_of_clock(tmp_path, option):
     sent_s = np.arange(2000) / 20

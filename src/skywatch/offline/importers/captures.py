@@ -17,6 +17,7 @@ _STEP_BACK_S, _STEP_ON_S = -1.0, 600.0  # beyond these the clock jumped, and no 
 _MOST_BYTES_A_FRAME = 500  # a frame takes about 20, and noise holds one by chance in 22,000
 _MOST_STRAY = 0.01  # of GPS times; 7% of a counter's are impossible as such
 _TELLING_CLOCKS, _TELLING_CARRIES = 200, 3
+_STRAYS_IN_A_ROW = 8  # more are taken for two steps of the clock
 _COMPRESSORS = {
     b"\x28\xb5\x2f\xfd": "zstd",
     b"\x1f\x8b\x08": "gzip",
@@ -37,7 +38,7 @@ def read_capture(path: Path, start: float, gps_clock: bool) -> Iterator[Array]:
         clocks = _clocks(frames)
         if np.isnan(reading_s):
             gps_clock = _is_gps(clocks, gps_clock)
-        ahead = np.append(clocks, _clocks(following)[:1])
+        ahead = np.append(clocks, _clocks(following)[:_STRAYS_IN_A_ROW])
         reading_s, elapsed_s, jumps = _time_by_clock(
             frames, ahead, gps_clock, reading_s, elapsed_s, jumps
         )
@@ -90,17 +91,13 @@ def _is_gps(clocks: Array, in_doubt: bool) -> bool:
 def _time_by_clock(
     frames: Array, clocks: Array, gps_clock: bool, reading_s: float, elapsed_s: float, jumps: int
 ) -> tuple[float, float, int]:
-    """`clocks` has the frames' own times, and then the next one if there is any."""
+    """`clocks` has the frames' own times, and then the next few."""
     place = 0
     for frame in frames:
         if is_time(frame.clock):
             now_s = _seconds(clocks[place], gps_clock)
             place += 1
-            next_s = _seconds(clocks[place], gps_clock) if place < len(clocks) else np.nan
-            stray = _follows(reading_s, next_s) and not (
-                _follows(reading_s, now_s) and _follows(now_s, next_s)
-            )
-            if not stray:
+            if not _is_stray(reading_s, now_s, clocks[place : place + _STRAYS_IN_A_ROW], gps_clock):
                 if _follows(reading_s, now_s):
                     elapsed_s += now_s - reading_s
                 elif not np.isnan(reading_s):
@@ -108,6 +105,19 @@ def _time_by_clock(
                 reading_s = now_s
         frame.server_time, frame.id = elapsed_s, jumps
     return reading_s, elapsed_s, jumps
+
+
+@inner
+def _is_stray(before_s: float, now_s: float, following: Array, gps_clock: bool) -> bool:
+    """Whether the clock soon leaps back to where it was, and this time is not on the way there."""
+    last_s = np.inf
+    for clock in following:
+        next_s = _seconds(clock, gps_clock)
+        returns = _follows(before_s, next_s) and abs(next_s - before_s) < abs(next_s - last_s)
+        if returns and not (_follows(before_s, now_s) and _follows(now_s, next_s)):
+            return True
+        last_s = next_s
+    return False
 
 
 @inner
