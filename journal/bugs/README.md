@@ -149,6 +149,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [evidence-omits-late-verdicts](evidence-omits-late-verdicts.md): An incident that late verdicts opened had evidence without its spoof
 - [exchange-halves-feeds](exchange-halves-feeds.md): Exchanging machines halved a large cluster's feed addresses
 - [export-merges-sendings](export-merges-sendings.md): Export merged two sendings that a receiver with no counter heard at different levels
+- [export-undercounts-period](export-undercounts-period.md): After idle months, an export could take far more memory than stated
 - [export-waits-for-added-machine](export-waits-for-added-machine.md): With one of three disks full, `export` failed between `machines add` and the new machine's start
 - [failed-add-half-done](failed-add-half-done.md): A `machines add` that could not write its folder still added the machine
 - [failed-backup-hides-damage](failed-backup-hides-damage.md): A failed `backup` made a damaged folder look whole

@@ -132,6 +132,23 @@ def test_any_selection_is_a_filter_of_the_whole_however_much_is_archived(
     run(story, shards=2)
 
 
+def test_a_busy_period_after_idle_hours_is_given_enough_pieces(run):
+    async def story(rig):
+        await asyncio.sleep(10)
+        rig.hearing = False
+        for _ in range(20):
+            rig.skipped_s += 3600
+            await asyncio.sleep(35)
+        rig.hearing, period = True, Period(rig.now())
+        await asyncio.sleep(140)
+        rig.pipeline.kill()
+        extent = await export.extent_of(rig.store, rig.layout)
+        rows = period.has(sent(written(rig))).sum()
+        assert await export.rows_within(rig.store, extent, period) == pytest.approx(rows, rel=0.1)
+
+    run(story)
+
+
 @pytest.mark.parametrize("count", [60, 600])
 def test_an_old_period_is_sought_only_in_the_blocks_that_reach_back_to_it(monkeypatch, count):
     """Segment 31 has a backlog of that time, and the manifest of 47 could not be read."""

@@ -58,11 +58,17 @@ async def extent_of(store: Store, layout: Layout) -> Extent:
 
 
 async def rows_within(store: Store, extent: Extent, period: Period) -> int:
-    """Roughly, from the share of the segments that were listed then."""
+    """Roughly: those of the segments that were listed then, and of any that are still to be."""
     catalogue, count = await Catalogue.open(store), extent.archived.number
-    first = await catalogue.bisect(count, lambda segment: segment.time >= period.since)
-    end = await catalogue.bisect(count, lambda segment: segment.time >= period.until)
-    return extent.receptions * (end - first + 1) // (count + 1)
+    first = await catalogue.bisect(count, lambda segment: segment.through >= period.since)
+    end = await catalogue.bisect(count, lambda segment: segment.through >= period.until)
+    through_end = _rows_through(await catalogue.get(end)) if end <= count else 0
+    return (through_end or extent.receptions) - _rows_through(await catalogue.get(first - 1))
+
+
+def _rows_through(segment: Segment) -> int:
+    """0 if an early release listed it."""
+    return sum(next_id % first_id_of(1) for next_id in segment.next_ids.values())
 
 
 async def traffic(
