@@ -356,6 +356,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [rotation-shows-partial](rotation-shows-partial.md): Rotating the credentials showed `partial` for a few seconds
 - [rounded-sites](rounded-sites.md): Sites rounded to two decimals opened incidents on honest aircraft
 - [row-number-names-operator](row-number-names-operator.md): A region with no `id` property took its row's number
+- [sample-mistakes-engine](sample-mistakes-engine.md): After an upgrade was undone and done again, `replay --sample` drew verdicts that it could not compute
 - [sampled-verdicts-unreceived](sampled-verdicts-unreceived.md): A test found 278 of 1,000 replayed verdicts unreceived
 - [saved-site-says-not-connected](saved-site-says-not-connected.md): Saving a site said that the receiver was not connected
 - [scrape-token-in-log](scrape-token-in-log.md): A scrape token with a Windows line ending was written to the supervisor's log

@@ -21,7 +21,7 @@ from skywatch.core.intake.frames import frame_bytes
 from skywatch.formats.alerts import AreaEvent, Notice
 from skywatch.formats.receptions import decode_batch
 from skywatch.formats.steps import Position, Step, encode_step
-from skywatch.formats.tick import decode_progress, decode_tick
+from skywatch.formats.tick import Progress, decode_progress, decode_tick
 from skywatch.history.archive import export, planning
 from skywatch.history.archive.heard import NO_ID
 from skywatch.history.archive.manifest import Part
@@ -380,6 +380,24 @@ def test_a_log_with_only_a_seal_has_had_no_engine(run):
         shard = await _Shard.begin(rig.store, 7, 0)
         await shard.tick(random_outcome(rig.random, rig.now(), []), {}, 0, successors=2)
         assert await _ticks_by_engine(await rig.history().log("shard-7-0")) == {}
+
+    run(story)
+
+
+@pytest.mark.parametrize("engines", ["4554555555", "4444445455", "4545454545"])
+def test_a_sample_keeps_to_its_engines_though_an_upgrade_was_undone(run, monkeypatch, engines):
+    each_tick = iter(engines)
+    monkeypatch.setattr(
+        "tests.history.archive.rig.Progress",
+        lambda *fields: Progress(*fields, engine=next(each_tick, "5")),
+    )
+
+    async def story(rig):
+        await asyncio.sleep(32)
+        rig.pipeline.kill()
+        for engine in "45":
+            drawn = await sample(rig.history(), [1], 1000, {engine})
+            assert {each.engine for each in drawn} == {engine}
 
     run(story)
 

@@ -19,7 +19,7 @@ from skywatch.cluster.logs import Shard
 from skywatch.core.engine.sharding import shard_of
 from skywatch.formats.tick import Bookmark
 from skywatch.history.archive.past import History, Past
-from skywatch.history.archive.tables.entries import Summary
+from skywatch.storage.log.search import bisect_numbers
 
 STRETCHES: Final = 10
 """A sample comes from about this many random stretches of the logs, however long those are."""
@@ -91,7 +91,7 @@ async def sample(
     while stretches and (count < size or len(pool) < min(size, STRETCHES)):
         lacking = min(max(min(size, STRETCHES) - len(pool), 1), _SEARCHES, len(stretches))
         drawn = [stretches.pop() for _ in range(lacking)]
-        tables = await asyncio.gather(*(_replayable(history, *each) for each in drawn))
+        tables = await asyncio.gather(*(_replayable(history, engines, *each) for each in drawn))
         pool += [(each[0], table) for each, table in zip(drawn, tables, strict=True) if table]
         count = sum(len(verdicts) for _, verdicts in pool)
     # From all at once. Equal shares would favour quiet stretches, such as a feed's first second.
@@ -110,19 +110,19 @@ async def engines_used(history: History, counts: Sequence[int]) -> set[str]:
 
 
 async def _ticks_by_engine(log: Past) -> dict[str, range]:
-    """A cluster never goes back to an earlier engine."""
+    """Roughly: where an upgrade was undone for a while, a range has some of another's ticks."""
     found, first, last = {}, 1, await log.last_hint()
     while first <= last:
         if (summary := await log.summary_at(first)).progress.successors:
             break  # a seal, which no engine decided
         engine = summary.engine
-        end = await log.first_where(partial(_is_later_than, engine))
+        end = await bisect_numbers(first, last, partial(_is_later_than, engine, log))
         found[engine], first = range(first, end), end
     return found
 
 
-def _is_later_than(engine: str, summary: Summary) -> bool:
-    return int(summary.engine) > int(engine)
+async def _is_later_than(engine: str, log: Past, tick: int) -> bool:
+    return int((await log.summary_at(tick)).engine) > int(engine)
 
 
 def _shards(counts: Sequence[int]) -> list[Shard]:
@@ -136,10 +136,14 @@ def _parse(verdict_id: str) -> tuple[int, int]:
     return int(match[2]), int(match[1], 16)
 
 
-async def _replayable(history: History, shard: Shard, first: int, last: int) -> pa.Table | None:
+async def _replayable(
+    history: History, engines: Collection[str], shard: Shard, first: int, last: int
+) -> pa.Table | None:
     if not await history.archive.replays(shard.log, first, last):
         return None
-    tables = [each async for each in (await history.log(shard.log)).verdicts(first, last)]
+    log = await history.log(shard.log)
+    ticks = [each.number async for each in log.summaries(first, last) if each.engine in engines]
+    tables = [each.filter(np.isin(each["tick"], ticks)) async for each in log.verdicts(first, last)]
     return pa.concat_tables(tables, promote_options="default") if tables else None
 
 
