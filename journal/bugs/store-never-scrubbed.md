@@ -6,6 +6,8 @@ Found by a review of the limits that the manual admitted, and shown in simulatio
 
 **Fix.** The first archiver in line reads one segment every 20 s, round and round, and remembers its place. It mends damage from any machine's copy. With none, `status` has an alarm until the segment is sound again, also across restarts.
 
-**Cost.** Up to 4,320 segments are read from the store each day. A round takes up to two thirds of the archive's age. A scrub finds the loss of an only copy, but cannot undo it.
+At first a round went forwards. Above a million receptions a second, segments come faster than that, so it would never have begun again. It now goes from the newest back.
 
-**Test.** `test_what_a_durable_store_loses_later_is_found_and_what_another_loses_is_mended` in tests/history/archive/test_object_store.py.
+**Cost.** Up to 4,320 segments are read from the store each day. A round takes up to two thirds of the archive's age, and longer at such rates. A scrub finds the loss of an only copy, but cannot undo it.
+
+**Test.** `test_what_a_durable_store_loses_later_is_found_and_what_another_loses_is_mended` and the one before it, in tests/history/archive/test_object_store.py.

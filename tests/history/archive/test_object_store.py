@@ -275,6 +275,19 @@ def test_the_store_is_not_waited_for_while_a_machine_has_the_segment(run, store)
     run(story, machines="abcde")
 
 
+def test_old_segments_are_read_again_though_new_ones_come_faster(run, store, monkeypatch):
+    monkeypatch.setattr("skywatch.history.archive.uploading.SCRUB_PAUSE_S", 45)
+
+    async def story(rig):
+        configure(rig, object_store=PLACE)
+        await asyncio.sleep(200)
+        store.rot("00000001")
+        await asyncio.sleep(450)
+        assert 1 in in_store(rig)
+
+    run(story)
+
+
 def test_what_a_durable_store_loses_later_is_found_and_what_another_loses_is_mended(run, store):
     async def story(rig):
         configure(rig, object_store=PLACE)

@@ -30,7 +30,7 @@ LATE_S: Final = 300.0
 """A segment that is not in the store by then raises an alarm."""
 _STAND_IN_S: Final = 30.0
 SCRUB_PAUSE_S: Final = 20.0
-"""After each segment that is read again. They are written no faster, so it reaches them all."""
+"""After each segment that is read again."""
 _LOOK_S: Final = 5.0
 _AT_ONCE: Final = 8
 _SCRUB: Final = -1  # its place among the troubles
@@ -115,7 +115,10 @@ class Uploader:
         await self._sources.copy(segment, bucket)
 
     async def _scrub(self) -> None:
-        """The first archiver in line reads the store round and round. Losses are tried again."""
+        """The first archiver in line reads the store round and round. Losses are tried again.
+
+        A round goes backwards, so it ends however fast new segments come.
+        """
         progress = self._progress
         for turn in itertools.count():
             await asyncio.sleep(SCRUB_PAUSE_S)
@@ -123,7 +126,8 @@ class Uploader:
                 if lost := sorted(progress.lost):
                     await self._scrub_one(lost[turn % len(lost)])
                 if progress.stored and not self._backlog.place():
-                    await self._scrub_one(number := progress.scrubbed % progress.stored + 1)
+                    number = progress.scrubbed - 1 if progress.scrubbed > 1 else progress.stored
+                    await self._scrub_one(number)
                     progress.scrubbed = number
                 self._troubles.pop(_SCRUB, None)
             except StoreError as error:
