@@ -17,6 +17,6 @@ about 85 times too slowly. That shrinks every disagreement to under the 0.5 s th
 **Fix.** Each capture's first megabyte decides its kind of clock. It is a counter if over 1% of its timestamps are impossible as GPS times, as 7% of a counter's are.
 It is GPS time if 200 or more are possible and their upper bits turn over three times, which takes a counter three minutes. Only otherwise does `--gps-clock` count.
 
-**Limit.** So with that option, a counter that shows under 84 s in its first megabyte can still be taken for GPS time. The option is no longer needed to mix the two.
+**Limit.** So with that option, a counter that shows under 84 s in its first megabyte is still taken for GPS time, as the option says: a Radarcape writes the same bytes in under a second. Beside a true one, its pace shows, and the import is refused.
 
-**Test.** `test_each_capture_shows_its_own_kind_of_clock` in tests/offline/importers/test_import.py.
+**Test.** `test_each_capture_shows_its_own_kind_of_clock` and `test_a_short_counter_that_is_taken_for_gps_time_is_refused`, in tests/offline/importers/test_import.py.

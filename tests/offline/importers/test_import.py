@@ -167,7 +167,7 @@ def test_captures_that_began_at_different_times_merge_into_one_recording(tmp_pat
     assert "suspect" not in {v["verdict"] for v in verdicts}
 
 
-def captures_of(folder, *clocks, again=()):
+def captures_of(folder, *clocks, again=(), gps=False):
     """Of the same 1,000 messages, 0.1 s apart. A clock gives seconds, or NaN while it is down.
 
     The last messages have the bytes of those numbered in `again`.
@@ -182,9 +182,7 @@ def captures_of(folder, *clocks, again=()):
         own = frames[heard]
         own["clock"] = clock(sent_s)[heard] * 12e6
         path.write_bytes(encode(own)[0].tobytes())
-    merged = np.concatenate(
-        list(merge_captures(paths, lambda path: read_capture(path, 1e9, False)))
-    )
+    merged = np.concatenate(list(merge_captures(paths, lambda path: read_capture(path, 1e9, gps))))
     when = dict(zip(map(bytes, frames["data"]), sent_s, strict=True))
     return np.array([when[bytes(data)] for data in merged["data"]]), merged["server_time"] - 1e9
 
@@ -215,6 +213,25 @@ def test_bytes_sent_again_after_another_capture_ended_do_not_move_a_capture(tmp_
 
     heard = np.sort(np.r_[0:700, 300:1000])
     assert merged_s == pytest.approx(heard / 10, abs=0.01)
+
+
+@pytest.mark.xfail(reason="import-warps-staggered-captures", strict=True, raises=AssertionError)
+def test_nor_does_a_replay_that_is_longer_than_the_overlap(tmp_path):
+    _, merged_s = captures_of(tmp_path, down(55, 100, 1), down(0, 45, 1), again=range(200))
+
+    assert merged_s == pytest.approx(np.sort(np.r_[0:550, 450:1000]) / 10, abs=0.01)
+
+
+@pytest.mark.parametrize("way", [1, -1])
+def test_a_short_counter_that_is_taken_for_gps_time_is_refused(tmp_path, way):
+    def radarcape(t):
+        return ((40_000 + t.astype(int)) << 30 | (t % 1 * 1e9).astype(int)) / 12e6 + 1e-6
+
+    def brief(clock):
+        return lambda t: np.where(t < 60, clock(t), np.nan)
+
+    with pytest.raises(InputError, match="another pace"):
+        captures_of(tmp_path, *[brief(lambda t: 1 + t), brief(radarcape)][::way], gps=True)
 
 
 def test_captures_that_share_only_recurring_bytes_are_refused(tmp_path):

@@ -25,6 +25,7 @@ _FEWEST_SHARED = 10
 _SMOOTHED = 9  # shared messages, of which a few may be repeats that were paired wrongly
 _STRETCHES_APART_S = 1e9
 _SKIP_S, _DRIFT = 0.5, 2e-4
+_JITTER_S = 0.005  # more than radio takes from one hearer to another
 _ANCHORS_TRIED = 3
 _MOST_THREADS = 4  # each holds a whole capture
 
@@ -70,6 +71,11 @@ def align(paths: Sequence[Path], captures: Iterable[Iterable[Array]]) -> list[Sh
             raise InputError(
                 f"{path} shares under {_FEWEST_SHARED} messages with the other captures, too few "
                 "to tell when it was made; import it by itself"
+            )
+        if any(map(_is_at_another_pace, own)):
+            raise InputError(
+                f"the clock of {path} runs at another pace than the other captures'; "
+                "give --gps-clock only if every short capture is a Radarcape's"
             )
         shifts.append(Shift(*map(np.concatenate, zip(*own, strict=True))))
     return [Shift(at, by_s - shifts[0].by_s[0]) for at, by_s in shifts]
@@ -161,6 +167,12 @@ def _adjoining(stretches: list[_Stretch], laid: dict[int, Shift]) -> tuple[int, 
             if row not in laid and beside in laid and stretches[beside].capture == stretch.capture:
                 return row, Shift(stretch.positions[:1], laid[beside].by_s[[end]])
     return None
+
+
+def _is_at_another_pace(shift: Shift) -> bool:
+    """Most of the time, unlike a clock that stalled."""
+    steps = abs(np.diff(shift.by_s)) > np.maximum(np.diff(shift.at) / 2, _JITTER_S)
+    return bool(2 * steps.sum() > len(steps))
 
 
 def _skips(laid: dict[int, Shift]) -> int:
