@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, and what was tried.
 
 ## Open
 
+- [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
 - [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened, and no old gaps
 - [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forget who was listening, and who was counted
@@ -23,21 +24,27 @@ One file for each: how it showed, its cause, and what was tried.
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
+- [guessed-bytes-outvote](guessed-bytes-outvote.md): A feeder that knows a message's bytes beforehand takes its verdict
 - [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
 - [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
+- [import-warps-staggered-captures](import-warps-staggered-captures.md): `import beast` misdated captures that did not start and stop together
+- [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [new-engine-repeats-point](new-engine-repeats-point.md): A change of engine repeated a track point
 - [new-writer-misses-points](new-writer-misses-points.md): A new writer's first track points missed an incident's distant operators
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
+- [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [receipts-before-slices](receipts-before-slices.md): A dying ingest node's last entry reaches scorers 6 s late
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [region-change-misroutes](region-change-misroutes.md): After a region changed, revisions and `lost` went to the wrong operator
+- [second-looks-lapse](second-looks-lapse.md): A second look that waits for half an hour is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
+- [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
 - [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
@@ -47,6 +54,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
 - [stepped-counters-misdate-everyone](stepped-counters-misdate-everyone.md): Counters that step back alike get every verdict dated early
 - [streams-pause](streams-pause.md): Streams hang behind two proxies, and pause on a slow link
+- [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
 - [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
 - [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
 - [unknown-uuid-refused-unproved](unknown-uuid-refused-unproved.md): A node with no majority refused a newly enrolled feeder unread
@@ -202,7 +210,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [import-restart-opens-incidents](import-restart-opens-incidents.md): A restart in the first capture warped all the others
 - [import-takes-compressed-capture](import-takes-compressed-capture.md): `import beast` read a compressed capture as noise
 - [import-warps-mixed-clocks](import-warps-mixed-clocks.md): `import beast` warps time when GPS clocks and counters are mixed
-- [import-warps-staggered-captures](import-warps-staggered-captures.md): `import beast` misdated captures that did not start and stop together
 - [incident-stale-when-cut-off](incident-stale-when-cut-off.md): An out-of-date incident came with no `delayed`
 - [inherited-zero-outlives-counter](inherited-zero-outlives-counter.md): After a restart of everything, old zeros made every feed seem hours behind
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
@@ -210,7 +217,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius
 - [joining-gives-dead-answers](joining-gives-dead-answers.md): Joining could give a dead UUID, or a link that browsers refuse
 - [jamming-outlasts-jammer](jamming-outlasts-jammer.md): Aircraft that never regained their fix kept an event open after the jammer stopped
-- [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 - [jump-with-altitude-missed](jump-with-altitude-missed.md): Without clocks, a jump that also dropped its altitude was missed or misplaced
 - [lagging-shards-false-alerts](lagging-shards-false-alerts.md): Shards that fell behind starved the calibrator, and honest aircraft were alerted
 - [lanes-beyond-1024-unlisted](lanes-beyond-1024-unlisted.md): Only the first 1,024 lanes were listed
@@ -286,7 +292,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [one-drag-withholds-clocks](one-drag-withholds-clocks.md): One dragged aircraft had a district's clocks forgotten, and honest ones were alerted
 - [one-name-pins-feeder](one-name-pins-feeder.md): `skywatch feed` stayed on a frozen node if one name stood for several
 - [one-restart-for-each-lane](one-restart-for-each-lane.md): Damage in many lanes took a restart for each
-- [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
 - [one-wrong-site](one-wrong-site.md): One receiver listed 1.2 km from its site opened incidents on honest aircraft
 - [outage-hides-spoof](outage-hides-spoof.md): A spoof that came and went in a storage outage of over a minute was never alerted
 - [over-when-unheard](over-when-unheard.md): "Spoofing is over" when the aircraft had only gone unheard
@@ -373,7 +378,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [shared-uuid-takes-turns](shared-uuid-takes-turns.md): Two stations with one UUID took turns, and were never quarantined
 - [short-export-misses-named-id](short-export-misses-named-id.md): A short period's export could lack an id that a verdict names, or repeat its neighbour's row
 - [short-gap-opens-jamming](short-gap-opens-jamming.md): A gap of 3 s in a region's feeds opened a jamming event
-- [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [shrink-strands-archive](shrink-strands-archive.md): Removals that overlapped stopped all three archivers of a segment before it was copied
 - [signal-fractions-become-unknown](signal-fractions-become-unknown.md): Signal levels from 0 to 1 were read as unknown
 - [since-skips-verdicts](since-skips-verdicts.md): `export verdicts --since` could leave out the period's first verdicts
@@ -418,7 +422,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [stuck-counter-export-drops](stuck-counter-export-drops.md): `export` dropped repeats from a receiver whose counter is stuck
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one
 - [thin-survey-convicts](thin-survey-convicts.md): In a thin network whose sites are kilometres out, the survey was late or too sure
-- [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
 - [third-secret-drops-first](third-secret-drops-first.md): Two `webhooks add` in a day ended the handler's secret at once
 - [times-from-zero-crash](times-from-zero-crash.md): A recording that counted from 0 crashed `score`
 - [token-in-gateway-log](token-in-gateway-log.md): A token was written to the gateway's log

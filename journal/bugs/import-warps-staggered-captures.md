@@ -1,6 +1,6 @@
 # `import beast` misdated captures that did not start and stop together
 
-Fixed. An independent test of the importers found it.
+Open for a replay that is longer than the overlap. An independent test of the importers found it.
 
 **How it showed.** Twelve captures of 200 s, of which six began 100 s after the others, under 20 aircraft that also sent velocities. The import
 reported success, and a quarter of the frames were up to 101 s out. `score` then gave 3,280 of 11,768 messages a late verdict. Two cuts of the Helsinki
@@ -19,4 +19,4 @@ The same captures now have every frame within 2 s, and no late verdict. A replay
 captures tells the two apart.
 
 **Tests.** In tests/offline/importers/test_import.py, `test_bytes_sent_again_after_another_capture_ended_do_not_move_a_capture` and
-`test_captures_that_share_only_recurring_bytes_are_refused`. All three cases failed before.
+`test_captures_that_share_only_recurring_bytes_are_refused`. All three cases failed before. `test_nor_does_a_replay_that_is_longer_than_the_overlap` is expected to fail.

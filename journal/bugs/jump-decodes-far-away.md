@@ -1,6 +1,6 @@
 # A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 
-Cured. Found by an independent test of 713cac0.
+Open for the routing of a lone far frame. Found by an independent test of 713cac0.
 
 - **Promises:** `lat` and `lon` are the claim, or null. An operator is sent every verdict that claims its region.
 - **Trigger:** a claim jumps 150 or 600 km and back. It is more frequent if its hearers' feeds stall, and come back 0.4 s apart.
@@ -15,6 +15,7 @@ The same sky with no stall had none. With ingest paused instead, another had one
 In `python -m benchmarks.guesses 201 202`, wrong places fell from 143 to none, of 222,720 verdicts. Nulls in the stalled skies rose from 1.8 to 3.7%.
 A cluster whose runs had shown 5 and 22 in 14,755 messages showed none.
 
-**The limit.** A verdict with no place goes by its likeliest one. For a lone frame from 600 km away that is not the claim, so 2.5% of those verdicts were routed over a degree from it, as before.
+**What is left.** A verdict with no place goes by its likeliest one. For a lone frame from 600 km away that is not the claim, so 2.5% of those verdicts were routed over a degree from it, as before.
+One frame reads alike in every zone, so sending it to each reading's operator would give nearly all of them a foreign verdict.
 
-Tests: tests/core/engine/test_guesses.py.
+Tests: tests/core/engine/test_guesses.py, which has an expected failure for the lone frame.

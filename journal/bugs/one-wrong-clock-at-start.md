@@ -1,6 +1,6 @@
 # One slow clock became cluster time
 
-Found by an independent test of storage faults.
+Open if most clocks are wrong. Found by an independent test of storage faults.
 
 **How it showed.** With one clock an hour slow and the third machine 45 s late, nothing was recorded, and the
 alarms named the good clocks.
@@ -16,7 +16,7 @@ then, the earlier clock that is not before the logs wins.
 all the time. The logs are read by a process of their own, because decoding them would load Numba into the
 supervisor.
 
-**Limit.** If two clocks of three are wrong, cluster time is still wrong. If it is ahead, it comes back by 86
-s a day.
+**What is left.** If two clocks of three are wrong, cluster time is still wrong. If it is ahead, it comes back by 86
+s a day. Stepping back would put the logs out of order, which every search by time relies on. Refusing a large leap would keep a cluster down after each long stop, which looks the same. Neither was built.
 
-**Test.** tests/cluster/test_clock.py.
+**Test.** tests/cluster/test_clock.py. Its last test is expected to fail.

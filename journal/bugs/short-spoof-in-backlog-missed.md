@@ -1,6 +1,6 @@
 # A spoof of under 80 km that only backlogs show could be missed
 
-Cured where feeds have counters, by a [second look](../second-look.md). Seen once by an independent test of the core under faults. A machine was paused for 40 s, with all the plain feeders on its node, and spoofs of 7 and 42 km had no incident.
+Open where no feed has a counter. Cured where they do, by a [second look](../second-look.md). Seen once by an independent test of the core under faults. A machine was paused for 40 s, with all the plain feeders on its node, and spoofs of 7 and 42 km had no incident.
 
 - **Promise:** every well-heard gross spoof has an incident.
 - **Trigger:** the spoof begins and ends while its hearers' one connection is stalled. The clocks have moved on by the time that it is judged.
@@ -31,7 +31,8 @@ The benchmark's own grading does not show the gain, since it counts an alert aft
 Those tests of late messages have since been deleted. A look judges the span again once its backlogs are all in, however far apart they came.
 With nearly all feeds stalled it alerts 527 of 530 spoofs, as many as with no stall.
 
-**Limit.** With no counters it alerts 262 of 529, against 412 with no stall. An undated backlog that leaps 20 km is also what a feed gives that lost 80 s
+**What is left.** With no counters it alerted 262 of 529, against 412 with no stall; [the manual](../../docs/second-look.md#measured) has today's figures. Small jumps are most of that: with `--km 200` on seed 73000 it was 91, against 101.
+ An undated backlog that leaps 20 km is also what a feed gives that lost 80 s
 of an honest flight. Such messages are `insufficient_coverage`.
 
-**Tests:** in tests/core/engine/test_late.py, from `test_a_short_spoof_that_only_a_backlog_shows_opens_an_incident` on.
+**Tests:** in tests/core/engine/test_late.py, from `test_a_short_spoof_that_only_a_backlog_shows_opens_an_incident` on. test_looks_owed.py has the expected failure.

@@ -177,3 +177,11 @@ async def test_a_far_machine_is_asked_once_when_it_is_as_quick_as_before(tmp_pat
     keeper, far = keeper_among(tmp_path, others), Machine("b", "b", 7400)
     for asked in (timekeeper.EXCHANGES, timekeeper.EXCHANGES + 1):
         assert await keeper._offset(far) and others.asked == asked
+
+
+@pytest.mark.xfail(reason="one-wrong-clock-at-start", strict=True, raises=AssertionError)
+async def test_time_is_right_again_after_a_start_with_clocks_a_day_ahead(tmp_path):
+    keeper = keeper_among(tmp_path, Others(b=(0, None), c=(0, None)))
+    async with keeping(keeper, reached=time.time() + 86_400):
+        ahead_s = lead_s(keeper)
+    assert ahead_s == pytest.approx(0, abs=5)

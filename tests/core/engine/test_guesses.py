@@ -94,3 +94,11 @@ def test_one_pair_of_clocks_convicts_nobody_among_messages_that_fit_neither_plac
     stage.send(21.5, far(21.5), cruise(21.5), [0, 1], odd=1)
     stage.fly(23, 30).run()
     assert bool(stage.incidents) == alerted
+
+
+@pytest.mark.xfail(reason="jump-decodes-far-away", strict=True, raises=AssertionError)
+def test_a_lone_far_frame_reaches_the_operator_of_its_claim():
+    stage = hold(Stage().fly(0, 10).fly(10.5, 30), 10, 10.5, 20, far)
+    stage.run()
+    rows = np.concatenate([outcome.verdicts for outcome in stage.outcomes])
+    assert rows["route_lat"][rows["late"]] == pytest.approx(far(10)[0], abs=1)

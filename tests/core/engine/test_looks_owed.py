@@ -10,6 +10,7 @@ from tests.core.engine.stage import EVERYONE, T0, Stage
 from tests.core.engine.test_late import ASIDE, hold
 
 TOO_OLD = pytest.mark.xfail(reason="long-outage-spoof-unalerted", strict=True)
+LAPSES = pytest.mark.xfail(reason="second-looks-lapse", strict=True)
 
 
 def owed(stage):
@@ -43,7 +44,8 @@ def test_a_spoof_that_waited_out_a_long_outage_opens_an_incident(outage_s):
     assert "afterwards" in stage.incidents[0].evidence
 
 
-def test_a_look_that_takes_twenty_minutes_still_alerts_an_aircraft_that_has_gone():
+@pytest.mark.parametrize("takes_s", [1200, pytest.param(2000, marks=LAPSES)])
+def test_a_slow_look_still_alerts_an_aircraft_that_has_gone(takes_s):
     stage, engine = (
         hold(Stage().fly(0, 40).fly(60, 70), 40, 60, 70, ASIDE, by=EVERYONE),
         LookingBack(),
@@ -52,7 +54,14 @@ def test_a_look_that_takes_twenty_minutes_still_alerts_an_aircraft_that_has_gone
         engine.tick(batch, stage.model, now, now)
         if engine.review.alerts:
             break
-    for later in now + np.arange(10.0, 1200, 10):
+    for later in now + np.arange(10.0, takes_s, 10):
         Engine.tick(engine, empty_batch(), stage.model, later, later)
     assert len(engine.owed_looks())
-    assert engine.tick(empty_batch(), stage.model, now + 1200, now + 1200)[0].incidents
+    assert engine.tick(empty_batch(), stage.model, now + takes_s, now + takes_s)[0].incidents
+
+
+@pytest.mark.xfail(reason="short-spoof-in-backlog-missed", strict=True, raises=AssertionError)
+def test_a_spoof_that_only_backlogs_with_no_counter_show_opens_an_incident():
+    stage = hold(Stage().fly(0, 10), 10, 30, 40, ASIDE, by=EVERYONE, clocked=False).fly(30, 70)
+    stage.run()
+    assert stage.incidents

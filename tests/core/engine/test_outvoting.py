@@ -127,3 +127,18 @@ def test_a_newcomer_that_fills_in_a_track_is_outvoted_and_outvotes_nobody():
     assert [v["frame"][8:22] for v in standing(stage.fly(5.25, 59, by=[7]).run())] == stage.frames[
         :120
     ]
+
+
+@pytest.mark.xfail(reason="guessed-bytes-outvote", strict=True, raises=AssertionError)
+def test_a_feeder_that_sends_the_true_bytes_early_gets_no_true_message_outvoted():
+    stage = Stage().fly(0, 30, by=CROWD).fly(10, 30, by=[7], late_s=-6.2, clocked=False)
+    assert {v["frame"][8:22] for v in stage.run() if v["verdict"] == "clean"} >= {
+        *stage.frames[20:]
+    }
+
+
+@pytest.mark.xfail(reason="blind-geometries", strict=True, raises=AssertionError)
+def test_two_feeders_that_report_the_truth_cannot_hide_a_jump_that_two_others_hear():
+    stage = Stage().fly(0, 20, by=[0, 4], clocked=False).fly(0, 50, by=LIARS, clocked=False)
+    stage.fly(20, 50, SPOOF, by=[0, 4], clocked=False).run()
+    assert stage.incidents

@@ -103,3 +103,11 @@ def test_a_feed_with_no_counter_is_still_listening_when_its_traffic_ebbs(rate, k
     heard = heard[(heard < START + 60) | (np.random.default_rng(0).random(len(heard)) < kept)]
     uptimes = take_all(frames_of(flushed(heard), 0 * counter(heard), bytes(7))).uptimes
     assert all(vouches(uptimes, second) for second in range(80, 115))
+
+
+@pytest.mark.xfail(reason="thinned-clockless-feed", strict=True, raises=AssertionError)
+def test_no_span_covers_what_a_line_that_was_always_narrow_dropped():
+    heard = heard_times(60, 600)
+    sent = np.isfinite(arrivals := through_readsb(heard, lambda _second: 200))
+    uptimes = take_all(frames_of(arrivals[sent], 0 * counter(heard[sent]), bytes(7))).uptimes
+    assert not any(vouches(uptimes, second) for second in heard[~sent] - START)
