@@ -10,7 +10,9 @@ Found by an independent test of storage faults.
 be written no longer stops a node either. Catching errors on load would have cured the crash, but not the
 flipped bit.
 
-**Not shown.** A start once crashed with "can't unbox array from PyObject". It has not recurred, and nothing
-shows that this was its cause.
+**A whole file of the wrong code.** A start once crashed with "can't unbox array from PyObject", which no torn file explains. A review of Numba's cache found what can.
+It writes its index before the code, with no lock, and numbers the code's files from 1 again for each source. So a start that is killed between the two, or finds the disk full, leaves the new
+index naming the earlier release's code. Two starts at once can do the same with two signatures. Staged, both gave wrong answers with no error.
+The checksum now covers the source's stamp, and the code names its signature. That one crash's files were not kept, so we cannot prove that this was its cause.
 
 **Test.** tests/base/test_jit.py.

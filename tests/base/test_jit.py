@@ -37,6 +37,25 @@ def test_a_damaged_file_of_the_cache_is_compiled_again(tmp_path, pattern, damage
     assert [answer_and_hits(), answer_and_hits()] == [[b"42", b"0"], [b"42", b"1"]]
 
 
+@pytest.mark.parametrize("other", ["source", "signature"])
+def test_a_start_that_died_before_saving_its_code_gets_no_others(tmp_path, other):
+    def answer(number):
+        environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+        return subprocess.check_output([sys.executable, program], env=environment, input=number)
+
+    (program := tmp_path / "program.py").write_text(PROGRAM.replace("21", "eval(input())"))
+    answer(b"1.5" if other == "source" else b"1")
+    (path,) = tmp_path.rglob("*.nbc")
+    earlier = path.read_bytes()
+    if other == "source":
+        program.write_text(program.read_text().replace("2 * x", "4 * x"))
+    else:  # as a process that started at the same time has seen it
+        next(tmp_path.rglob("*.nbi")).unlink()
+    right = answer(b"1.5")
+    path.write_bytes(earlier)
+    assert answer(b"1.5") == right
+
+
 def test_a_bundles_arrays_are_written_to_and_then_let_go():
     @by_reference
     class Inside(NamedTuple):

@@ -91,30 +91,40 @@ class _Cache(caching.FunctionCache):  # type: ignore[misc]
 
 
 class _SealedFiles(caching.IndexDataCacheFile):  # type: ignore[misc]
-    """Each file ends with its checksum, which pickle ignores. A damaged one is a miss."""
+    """Each file ends with a checksum of itself and its source, which pickle ignores.
+
+    One that is damaged is a miss. So is an earlier source's code, or another signature's. The
+    index can name either, since it is written before the code, and with no lock.
+    """
+
+    def save(self, key: Any, data: Any) -> None:
+        super().save(key, (key, data))
+
+    def load(self, key: Any) -> Any:
+        its_key, data = super().load(key) or (None, None)
+        return data if its_key == key else None
 
     def _load_index(self) -> Any:
-        return super()._load_index() if _is_sealed(self._index_path) else {}
+        return super()._load_index() if self._is_sealed(self._index_path) else {}
 
     def _load_data(self, name: str) -> Any:
-        return super()._load_data(name) if _is_sealed(self._data_path(name)) else None
+        return super()._load_data(name) if self._is_sealed(self._data_path(name)) else None
 
     @contextlib.contextmanager
     def _open_for_write(self, path: str) -> Iterator[io.BytesIO]:
         yield (content := io.BytesIO())
         with super()._open_for_write(path) as file:
-            file.write(content.getvalue() + _seal(content.getvalue()))
+            file.write(content.getvalue() + self._seal(content.getvalue()))
 
+    def _seal(self, content: bytes) -> bytes:
+        origin = zlib.crc32(f"{self._version} {self._source_stamp}".encode())
+        return b"seal" + zlib.crc32(content, origin).to_bytes(4)
 
-def _seal(content: bytes) -> bytes:
-    return b"seal" + zlib.crc32(content).to_bytes(4)
-
-
-def _is_sealed(path: str) -> bool:
-    with contextlib.suppress(OSError):
-        data = Path(path).read_bytes()
-        return data[-8:] == _seal(data[:-8])
-    return False
+    def _is_sealed(self, path: str) -> bool:
+        with contextlib.suppress(OSError):
+            data = Path(path).read_bytes()
+            return data[-8:] == self._seal(data[:-8])
+        return False
 
 
 @functools.cache
