@@ -55,4 +55,4 @@ When it was started again, all 50 receptions that only its disk held were export
 | Once that was mended, it never started its nodes. Before, `partial` had lasted 31 s after a return. | A supervisor with no node took itself to be still starting, and so to be up to date. Only the next layout, which ended the balancing, had started them. |
 | With a shard stopped by two dead machines, `status` said only "storage is slow to answer", for 8 minutes. | Once it knew of any problem, it waited only 0.75 s for storage. A lane with no leader always takes longer. It now waits. |
 
-**Left.** No machine is dropped while any lane has no leader.
+At first no machine was dropped [while any lane had no leader](bugs/one-lane-stops-removals.md).

@@ -12,7 +12,7 @@ from skywatch.storage.log.jetstream.connection import connection
 from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.lanes import NatsLane
 from skywatch.storage.log.jetstream.system import raft_states
-from skywatch.storage.log.server import moving
+from skywatch.storage.log.server import moving, scrub
 from skywatch.storage.log.server.disk import META, Disk
 from skywatch.storage.log.server.files import peer_id
 from skywatch.storage.log.server.gate import pass_gate
@@ -102,6 +102,43 @@ async def test_a_server_is_vacated_though_it_died_while_a_replica_was_moving_to_
             assert all(set(group.members) == set("abc") and not group.is_moving for group in groups)
             await flow.write(5)
             await flow.check("abc")
+
+
+@pytest.mark.cluster
+async def test_a_lane_with_no_leader_holds_up_only_its_own_machines(tmp_path):
+    with Servers(tmp_path, "abcde") as servers:
+        await servers.healthy()
+        async with asyncio.timeout(120), Store.connect(servers.access, "a") as store:
+            await store.ledger("stranded-0")
+            (group,) = (await lane_groups(store.links)).values()
+            assert sorted(group.members) == [*"cde"]
+            servers.kill(*group.members[:2])
+            while await lane_groups(store.links) != {"stranded-0_ledger": None}:
+                await asyncio.sleep(0.25)
+            while (held := await moving.settle(store.links, ["b", "c"])) is None:
+                await asyncio.sleep(0.25)
+            assert held == {*"cde"}
+
+
+@pytest.mark.cluster
+async def test_a_lane_that_cannot_move_lets_the_others_go_first(tmp_path, monkeypatch):
+    async def whole_elsewhere(lane, machine):
+        damaged.append(lane.name)
+        return [] if lane.name == damaged[0] else await scrub.whole_elsewhere(lane, machine)
+
+    damaged = []
+    monkeypatch.setattr(moving, "whole_elsewhere", whole_elsewhere)
+    with Servers(tmp_path, "abcd") as servers:
+        await servers.healthy()
+        async with asyncio.timeout(120), Store.connect(servers.access, "a") as store:
+            await store.log("x-1")
+            await servers.healthy()
+            held, left = None, ["x-1_a", "x-1_b"]
+            while held is None or left[1:]:
+                held = await moving.settle(store.links, ["d"])
+                groups = await lane_groups(store.links) or dict.fromkeys(left)
+                left = [lane for lane, group in groups.items() if not group or "d" in group.members]
+            assert "d" in held and left == damaged[:1] and len({*damaged}) == 2
 
 
 @pytest.mark.cluster

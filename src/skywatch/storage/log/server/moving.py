@@ -14,12 +14,12 @@ from typing import Final, NamedTuple, TypeAlias
 import msgspec
 import structlog
 
-from skywatch.storage.log.access import REPLICAS, SYSTEM
+from skywatch.storage.log.access import REPLICAS, SYSTEM, machine_of
 from skywatch.storage.log.jetstream.connection import BROKEN, cancellable, connection
 from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.lanes import NatsLane, call
 from skywatch.storage.log.jetstream.links import Links
-from skywatch.storage.log.jetstream.placement import Group, group_of
+from skywatch.storage.log.jetstream.placement import group_of
 from skywatch.storage.log.jetstream.system import raft_states
 from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import peer_id
@@ -50,7 +50,9 @@ async def settle(
     """Make every move that can be made now: off `outgoing` machines, and into more data centres.
 
     Returns the machines that then hold replicas, or None if that is unknown or more is to come.
+    A lane that cannot move holds up only its own machines.
     """
+    stuck = set[str]()
     while (groups := await lane_groups(links)) is not None:
         alive = {name for name, link in links.all.items() if link.linked}
         all_answer = alive == links.all.keys()
@@ -59,24 +61,31 @@ async def settle(
             for lane in () if all_answer else under_way:  # one to a dead machine would never end
                 await call(links, f"STREAM.CANCEL_MOVE.{lane}")
             return None
-        holders = {lane: _holders(links, group) for lane, group in led.items()}
+        holders = {lane: _holders(links, group.members) for lane, group in led.items()}
         places = links.access.places
         targets = [name for name in places if name in alive and name not in outgoing]
-        move = move_off(outgoing, holders, places, targets)
+        move = move_off(outgoing, holders, places, targets, stuck)
         if not move and all_answer and not outgoing:
             move = next_move(holders, places, evenly)
         if not move:
-            is_done = len(led) == len(groups) and (all_answer or outgoing or not evenly)
-            return set().union(*holders.values()) if is_done else None
+            unled = [await _holders_unled(links, lane) for lane in groups.keys() - led.keys()]
+            is_done = all(unled) and (outgoing or not (unled or (evenly and not all_answer)))
+            return set().union(*holders.values(), *unled) if is_done else None
         if pause:
             await pause()
         if not await _make(links, move, holders):
-            break
+            if not outgoing:
+                break
+            stuck.add(move.lane)
     return None
 
 
 def move_off(
-    sources: Collection[str], holders: Holders, places: Places, targets: Collection[str]
+    sources: Collection[str],
+    holders: Holders,
+    places: Places,
+    targets: Collection[str],
+    stuck: Collection[str] = (),
 ) -> Move | None:
     """To the emptiest target that keeps the lane as widely spread as it can be.
 
@@ -88,7 +97,7 @@ def move_off(
         for lane, held in holders.items()
         for source in ([""] if len(held) < REPLICAS else sorted({*held} & {*sources}))
         for target in targets
-        if target not in held
+        if target not in held and lane not in stuck
     )
 
     def merits(move: Move) -> tuple[bool, int, int]:
@@ -160,7 +169,7 @@ async def _make(links: Links, move: Move, holders: Holders) -> bool:
         await lane.move_to(result)
         while not (group := await group_of(links, move.lane)) or group.is_moving:
             await asyncio.sleep(_LOOK_S)
-        moved = move.target in _holders(links, group)  # unless it was cancelled
+        moved = move.target in _holders(links, group.members)  # unless it was cancelled
         while moved and not await is_whole(lane, move.target):
             await asyncio.sleep(_LOOK_S)
         return moved
@@ -174,12 +183,23 @@ async def _make(links: Links, move: Move, holders: Holders) -> bool:
         copying.cancel()
 
 
-def _holders(links: Links, group: Group) -> list[str]:
+async def _holders_unled(links: Links, lane: str) -> list[str]:
+    """Of a lane with no leader, as a replica that is left has them. Empty if that is in doubt."""
+    answer = await call(links, "STREAM.LIST", {"subject": f"lane.{lane}"}, _ANSWER_S)
+    for info in (answer or {}).get("streams") or ():
+        cluster = info.get("cluster", {})
+        members = [machine_of(peer["name"]) for peer in cluster.get("replicas", ())]
+        if len(held := _holders(links, members)) >= REPLICAS and "desired" not in cluster:
+            return held
+    return []
+
+
+def _holders(links: Links, members: Collection[str]) -> list[str]:
     """A leader that started after a machine died knows it only by its id."""
     return [
         machine
         for machine, link in links.all.items()
-        if any(peer == machine or peer_id(link.server.name) in peer for peer in group.members)
+        if any(peer == machine or peer_id(link.server.name) in peer for peer in members)
     ]
 
 
