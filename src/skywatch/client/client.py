@@ -210,7 +210,12 @@ class Client:
     async def _stream(
         self, path: str, cursor: _Cursor, within_s: float = math.inf
     ) -> AsyncGenerator[Event, None]:
-        """It gives up on the addresses only if all of them refuse, and none has ever served it."""
+        """It gives up on the addresses only if all of them refuse, and none has ever served it.
+
+        Padding gets a stream past buffering proxies, but can fill a thin line. So it is declined,
+        except where the last try met silence.
+        """
+        silent = set[str]()
         timeout, stalls = aiohttp.ClientTimeout(connect=SILENCE_S, sock_read=SILENCE_S), Stalls()
         refusing, served, reached = set(), False, monotonic()
         async with self._session(timeout) as http, contextlib.AsyncExitStack() as ending:
@@ -219,8 +224,10 @@ class Client:
                 url, opened = self._urls[0], monotonic()
                 if opened - reached > within_s:
                     cursor.last = None
+                headers = cursor.headers() | ({} if url in silent else {"Skywatch-Padding": "off"})
+                silent.discard(url)
                 try:
-                    opening = http.get(url + path, headers=cursor.headers(), ssl=self._trust())
+                    opening = http.get(url + path, headers=headers, ssl=self._trust())
                     async with opening as response:
                         await _check(response)
                         async for event in self._until_stalled(response, cursor, stalls):
@@ -233,7 +240,9 @@ class Client:
                     reason = f"{url}: the stream ended or stalled"
                 except _FAILURES as error:
                     reason, lasting = _reason(url, error)
-                    if isinstance(error, aiohttp.SocketTimeoutError) and not served:
+                    if isinstance(error, aiohttp.SocketTimeoutError):
+                        silent.add(url)
+                    if url in silent and not served:
                         reason += "; the gateway is frozen, or a proxy is buffering the stream"
                     if lasting and not served and url not in refusing:
                         refusing.add(url)

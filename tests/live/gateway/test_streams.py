@@ -388,21 +388,21 @@ async def test_a_status_that_must_wait_in_the_gateways_buffers_says_delayed(rig)
     assert waited and all(waited)
 
 
-async def first_bytes_for_a_stock_nginx(rig):
-    """It asks in HTTP/1.0. Those up to the end of the fourth sign of life, which is a second."""
+async def test_a_quiet_stream_behind_a_proxy_leaves_a_thin_line_free_if_asked_to(rig):
     gateway = await rig.gateway()
     reader, writer = await asyncio.open_connection(gateway.host, gateway.port)
-    writer.write(f"GET /v1/alerts HTTP/1.0\r\n{HEAD}".encode())
+    writer.write(f"GET /v1/alerts HTTP/1.0\r\nSkywatch-Padding: off\r\n{HEAD}".encode())
     await reader.readuntil(b"\r\n\r\n")
-    sent = [await reader.readuntil(b"\n\n") for _ in range(4)]
+    assert sum([len(await reader.readuntil(b"\n\n")) for _ in range(4)]) < 100
     writer.close()
-    return sum(map(len, sent))
 
 
-@pytest.mark.xfail(reason="streams-pause", strict=True)
-async def test_a_quiet_stream_passes_a_second_nginx_which_hands_on_only_full_buffers(rig):
-    assert await first_bytes_for_a_stock_nginx(rig) >= 4096
-
-
-async def test_a_quiet_stream_behind_a_proxy_leaves_a_thin_line_free(rig):
-    assert await first_bytes_for_a_stock_nginx(rig) < 100
+async def test_padding_fills_a_proxys_buffer_each_second_and_fits_in_64_kbit_s(rig):
+    gateway, clock = await rig.gateway(), asyncio.get_running_loop().time
+    reader, writer = await asyncio.open_connection(gateway.host, gateway.port)
+    began = clock()
+    writer.write(f"GET /v1/alerts HTTP/1.0\r\n{HEAD}".encode())  # as a stock nginx asks
+    await reader.readuntil(b"\r\n\r\n")
+    first, *later = [len(await reader.readuntil(b".\n\n")) for _ in range(13)]
+    writer.close()
+    assert first > 4096 and 3 * 4096 < sum(later) < 6000 * (clock() - began)

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import fcntl
+import math
 import socket
 import sys
 import termios
 from collections import deque
 from typing import Final
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 from prometheus_client import Counter
 
 MAX_BLOCKED_S = 60.0
@@ -17,6 +18,8 @@ MAX_BLOCKED_S = 60.0
 _WRITE_BYTES: Final = 128 << 10  # each is copied five times, which is quick within the cache
 _FRAMING_BYTES: Final = 40  # a chunk's and a TLS record's, at most
 _TCP_THIN_LINEAR_TIMEOUTS: Final = 16
+PADDED_BYTES_S: Final = 5500
+"""A second stock nginx passes on only full buffers of 4 KiB. This fills one in three heartbeats."""
 
 _BYTES = Counter("skywatch_stream_bytes", "Bytes sent on streams")
 
@@ -28,6 +31,10 @@ class Line:
         self._clock = asyncio.get_running_loop().time
         self._writes: deque[tuple[float, int]] = deque()  # when, and the bytes written by its end
         self._written, self._blocked_s = 0, 0.0
+        # A stock nginx asks in HTTP/1.0, and nothing shows whether another is behind it.
+        self._is_padded = request.version < HttpVersion11
+        self._is_padded &= request.headers.get("Skywatch-Padding") != "off"
+        self._sent_at = -math.inf
         # TCP doubles its wait with each loss in a row, so three would silence a stream for 1.4 s.
         self._set(_TCP_THIN_LINEAR_TIMEOUTS, 1)
         # A thin stream never fills our buffers, so only the kernel can tell that it is not read.
@@ -36,6 +43,8 @@ class Line:
     async def send(self, events: bytes) -> None:
         if not events:
             return
+        if self._is_padded:
+            events += self._padding(len(events))
         _BYTES.inc(len(events))
         self._written += len(events) + _FRAMING_BYTES
         self._writes.append((began := self._clock(), self._written))
@@ -55,6 +64,12 @@ class Line:
         while self._writes and self._writes[0][1] <= taken:
             self._writes.popleft()
         return max(self._clock() - self._writes[0][0] if self._writes else 0.0, self._blocked_s)
+
+    def _padding(self, size: int) -> bytes:
+        """An unknown field, which clients ignore. A comment would pass for a sign of life."""
+        before, self._sent_at = self._sent_at, self._clock()
+        lacking = round(PADDED_BYTES_S * min(self._sent_at - before, 1.0)) - size
+        return b"padding: ".ljust(lacking, b".") + b"\n\n" if lacking > 0 else b""
 
     def _queued_bytes(self) -> int:
         """Those that the other end has not acknowledged."""
