@@ -161,6 +161,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [export-waits-for-added-machine](export-waits-for-added-machine.md): With one of three disks full, `export` failed between `machines add` and the new machine's start
 - [failed-add-half-done](failed-add-half-done.md): A `machines add` that could not write its folder still added the machine
 - [failed-backup-hides-damage](failed-backup-hides-damage.md): A failed `backup` made a damaged folder look whole
+- [failed-disk-crashes-serve](failed-disk-crashes-serve.md): A machine that was healed for its failed disk ended its own `serve`
 - [failed-disk-never-healed](failed-disk-never-healed.md): A machine with a failed disk was never healed
 - [far-bad-fix-convicts](far-bad-fix-convicts.md): One bad fix, far out, opened an incident if it waited in a backlog
 - [far-offset-not-surveyed](far-offset-not-surveyed.md): An offset that throws every claim far from the receivers went unalerted
@@ -290,6 +291,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [one-bad-certificate-ends-watch](one-bad-certificate-ends-watch.md): One gateway's expired certificate ended `watch`
 - [one-cpr-zone-shift](one-cpr-zone-shift.md): A claim that jumped by one CPR zone was decoded to the true place
 - [one-drag-withholds-clocks](one-drag-withholds-clocks.md): One dragged aircraft had a district's clocks forgotten, and honest ones were alerted
+- [one-lane-stops-removals](one-lane-stops-removals.md): One lane that could not move stopped every removal and healing
 - [one-name-pins-feeder](one-name-pins-feeder.md): `skywatch feed` stayed on a frozen node if one name stood for several
 - [one-restart-for-each-lane](one-restart-for-each-lane.md): Damage in many lanes took a restart for each
 - [one-wrong-site](one-wrong-site.md): One receiver listed 1.2 km from its site opened incidents on honest aircraft
@@ -418,6 +420,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [store-needs-bulk-delete](store-needs-bulk-delete.md): A store with no bulk delete failed every backup but the first
 - [store-never-scrubbed](store-never-scrubbed.md): Nothing read a durable store's only copy again
 - [stray-timestamp-misdates-capture](stray-timestamp-misdates-capture.md): One wrong timestamp misdates minutes of a merged capture
+- [streams-pause](streams-pause.md): Streams hang behind two proxies, and pause on a slow link
 - [stuck-altitude-misplaces-track](stuck-altitude-misplaces-track.md): A stuck altitude put a track 30 km out, with a radius of 0.4 km
 - [stuck-counter-export-drops](stuck-counter-export-drops.md): `export` dropped repeats from a receiver whose counter is stuck
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one
@@ -456,6 +459,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [unwritable-log-ends-restarts](unwritable-log-ends-restarts.md): Once the supervisor could not write its log, dead nodes stayed dead
 - [up-starts-failed-restore](up-starts-failed-restore.md): `up` started the folder of a `restore` that did not finish
 - [upgrade-check-excuses](upgrade-check-excuses.md): The upgrade check excused silence, second verdicts and order
+- [upgrade-keeps-authority-key](upgrade-keeps-authority-key.md): A removed machine's certificate outlived an upgrade
 - [upgrade-leaves-incident-open](upgrade-leaves-incident-open.md): After an upgrade, an incident that was clearing stayed open
 - [upgrade-mixes-formats](upgrade-mixes-formats.md): Formats changed after 2335af33 with no new edition or engine
 - [waiting-copy-lost](waiting-copy-lost.md): A crash can cost more than the last second of what one connection alone brought

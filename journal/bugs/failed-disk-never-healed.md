@@ -13,8 +13,6 @@ Counting a silent storage server as dead was not built. One that waits at the ga
 
 **Cost.** One small sync on each machine, and one survey by the controller, every 10 s.
 
-**Left.** No machine is dropped while any lane has no leader, since that lane may need its replica.
-
 **Test.** `test_a_machine_with_a_failed_disk_is_replaced_and_returns_only_once_it_works` in tests/cluster/test_healing.py, and tests/cluster/test_disk.py.
 
-**On a real cluster.** An independent test made a machine's folder immutable. It was healed in 70 to 85 s in three runs, with all 49,470 receptions. Its `serve` then exits, since it cannot delete its moved replicas and must not return with them. It was back 38 s after a start on the mended folder.
+**On a real cluster.** An independent test made a machine's folder immutable. It was healed in 70 to 85 s in three runs, with all 49,470 receptions. Its `serve` then [exited](failed-disk-crashes-serve.md).

@@ -6,23 +6,27 @@ import json
 import shutil
 import ssl
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 from msgspec import structs
 
+from skywatch.base.errors import SkywatchError
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster.access import access_of
-from skywatch.cluster.config import Machine, load_config, tls_in
+from skywatch.cluster.config import Config, Machine, load_config, tls_in
 from skywatch.cluster.planning.certificates import Authority, new_key_in
+from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.registry import FORMAT, Change
-from skywatch.cluster.supervision.credentials import finish_exchange
+from skywatch.cluster.supervision.credentials import Standing, finish_exchange, list_keys
 from skywatch.storage.log.access import ACCOUNT
 from skywatch.storage.log.jetstream.connection import connection
 from skywatch.testbed.simulator.saving import write_world
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.cluster.live import SMALL, Run, check_export, check_order
 from tests.cluster.test_machines import Fleet, get, servers_admitting
-from tests.support.cluster import skywatch, write_inputs
+from tests.storage.log.fake import now, simulate
+from tests.support.cluster import skywatch, wait_until, write_inputs
 
 
 def as_an_earlier_release_left_it(folder, key):
@@ -102,6 +106,49 @@ def test_every_credential_rotates_under_load_and_the_old_ones_open_nothing(tmp_p
         lines = first.run("audit", "--format", "json").stdout.splitlines()
         actions = {record["action"] for record in map(json.loads, lines) if record["actor"]}
         assert {"authority.trusted", "credentials.rotation_begun", "machine.keys_set"} <= actions
+
+
+@pytest.mark.cluster
+def test_an_upgrade_shuts_out_a_removed_machine_with_no_rotation(tmp_path):
+    receivers, operators = write_inputs(tmp_path)
+    with contextlib.ExitStack() as stack:
+        fleet, names = Fleet(tmp_path, stack), ("m1", "m2", "m3")
+        hosts = [fleet.address(name, name[1]) for name in names]
+        inputs = "--receivers", receivers, "--operators", operators
+        skywatch("init", *hosts, "--out", tmp_path, *inputs)
+        for name in names:
+            as_an_earlier_release_left_it(tmp_path / name, key := tmp_path / "ca-key.pem")
+        member = access_of(load_config(tmp_path / "m3"))
+        removed = member._replace(tls=tls_in(tmp_path / "m9"))
+        Authority.read(member.tls, key).enrol(Machine("m9", "127.0.0.1", 0), removed.tls)
+        for name in names:
+            fleet.serve(name)
+        wait_until(lambda: all(load_config(tmp_path / name).layout.keys for name in names), 120)
+        status = fleet.running["m1"].wait_ready()
+        wait_until(lambda: not servers_admitting(removed))
+        assert servers_admitting(member) == 3
+        assert "removed machines" not in str(status["alarms"])
+        with pytest.raises(OSError, match="401"):
+            get(f"https://127.0.0.1:{fleet.port}/machine", removed.tls.client_context())
+
+
+def test_no_key_is_listed_while_a_machine_has_yet_to_give_its_own(tmp_path):
+    layout = plan([Machine(f"m{n}", f"10.0.0.{n}", 7400) for n in range(3)], 100)
+    config, listed = Config(folder=tmp_path, layout=layout, machine="m0", password="p"), {}
+
+    async def request(machine, *_):
+        if machine.name == "m2" and now() < 30:
+            raise SkywatchError("m2 does not answer")
+        return Standing(f"key of {machine.name}", 0)
+
+    async def edit(proposal, _author):
+        listed.update(proposal(SimpleNamespace(layout=layout)).layout.keys)
+
+    survey = SimpleNamespace(
+        supervisor=SimpleNamespace(config=config), peers=SimpleNamespace(request=request)
+    )
+    simulate(lambda _world: list_keys(survey, SimpleNamespace(edit=edit), layout), 0)
+    assert listed == {f"m{n}": [f"key of m{n}"] for n in range(3)}
 
 
 @pytest.mark.parametrize("was_key_replaced", [False, True])

@@ -2,15 +2,20 @@
 
 import asyncio
 import errno
+import shutil
 from types import SimpleNamespace
 
 from skywatch.cluster import config as configs
-from skywatch.cluster.config import Config, Machine, load_config
-from skywatch.cluster.planning.changes import with_shards
+from skywatch.cluster.config import Config, Machine, Role, load_config
+from skywatch.cluster.health import Clocks
+from skywatch.cluster.planning.changes import with_loss, with_shards, without_machine
 from skywatch.cluster.planning.plan import plan
-from skywatch.cluster.supervision.host import _watch
+from skywatch.cluster.supervision import host
+from skywatch.cluster.supervision.disk import DiskWatch
 from skywatch.cluster.supervision.layouts import ask_for_layout
 from skywatch.cluster.supervision.supervisor import Supervisor
+from skywatch.cluster.supervision.survey import Survey
+from tests.live.ingest.rig import until
 from tests.storage.log.fake import now, simulate
 
 
@@ -34,10 +39,37 @@ def test_a_full_disk_holds_up_no_new_layout_and_gets_it_once_there_is_room(tmp_p
         survey = SimpleNamespace(supervisor=supervisor, peers=peers, disk=disk)
         await ask_for_layout(survey)
         assert supervisor.config.layout == new and now() < 30
-        watching = asyncio.create_task(_watch(survey))
+        watching = asyncio.create_task(host._watch(survey))
         await asyncio.sleep(45)
         watching.cancel()
         return supervisor.config.layout
 
     monkeypatch.setattr(configs, "write_private", write_once_there_is_room)
     assert simulate(scenario, 0) == load_config(tmp_path).layout == new
+
+
+async def test_a_disk_that_will_not_delete_moved_replicas_only_keeps_its_machine_out(
+    tmp_path, monkeypatch
+):
+    def fail(_path):
+        raise OSError(errno.EIO, "Input/output error")
+
+    whole = plan([Machine(f"m{n}", f"10.0.0.{n}", 7400) for n in range(4)], 100)
+    layout = without_machine(with_loss(whole, "m0", ["m0"]), "m0")
+    (replicas := tmp_path / "data" / whole.with_role(Role.STORAGE)[0].name / "jetstream").mkdir(
+        parents=True
+    )
+    config = Config(folder=tmp_path, layout=layout, machine="m0", password="p")
+    clock = SimpleNamespace(read=lambda: Clocks(0, None))
+    survey = Survey(Supervisor(config, restart=True), None, clock, DiskWatch(tmp_path))
+    monkeypatch.setattr(host, "WATCH_EVERY_S", 0.01)
+    with monkeypatch.context() as failed:
+        failed.setattr(shutil, "rmtree", fail)
+        failed.setattr(shutil, "disk_usage", fail)
+        await survey.supervisor.shed()
+        watching = asyncio.create_task(host._watch(survey))
+        await asyncio.sleep(0.1)
+        assert not (await survey.machine()).is_fit and not watching.done()
+    await until(lambda: not survey.supervisor.has_moved_replicas)
+    assert (await survey.machine()).is_fit and not replicas.exists()
+    watching.cancel()

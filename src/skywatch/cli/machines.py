@@ -20,7 +20,6 @@ from skywatch.cluster.health import ClusterStatus
 from skywatch.cluster.planning import changes, folders
 from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.datacenters import not_survived
-from skywatch.cluster.rotation import with_keys
 from skywatch.cluster.supervision.control import read_status
 from skywatch.live.ingest import draining
 
@@ -193,7 +192,8 @@ def _enrol(
         begun = changes.staying(old) if is_rerun and not old.keys else owners
         if (machine.name, machine.host, machine.port) in {(m.name, m.host, m.port) for m in begun}:
             return old
-        layout = with_keys(change(old, machine), {machine.name: [key_id]} if old.keys else {})
+        keys = {machine.name: [key_id]} if old.keys else {}
+        layout = changes.with_keys(change(old, machine), keys)
         may_be_listed = True
         return layout
 

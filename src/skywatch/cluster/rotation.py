@@ -17,6 +17,7 @@ from skywatch.cluster import edits
 from skywatch.cluster.access import StoredRegistry, majority_answers
 from skywatch.cluster.config import Config, Layout, Machine
 from skywatch.cluster.planning.certificates import Authority, key_id_in
+from skywatch.cluster.planning.changes import with_keys
 from skywatch.cluster.planning.folders import new_password
 from skywatch.cluster.supervision.control import read_status
 from skywatch.cluster.supervision.credentials import OVERTAKEN, Standing, Step
@@ -26,10 +27,6 @@ _ANSWER_S: Final = 15.0
 _SETTLE_S: Final = 120.0
 _RELOAD_S: Final = 1.5  # more than a server takes to act on its signal
 _LOOK_S: Final = 0.3
-
-
-def with_keys(layout: Layout, keys: Mapping[str, list[str]]) -> Layout:
-    return replace(layout, version=layout.version + 1, keys={**layout.keys, **keys})
 
 
 def _also(layout: Layout, *more: Mapping[str, str]) -> Layout:

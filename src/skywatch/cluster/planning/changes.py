@@ -92,6 +92,10 @@ def with_datacenters(layout: Layout, datacenters: Mapping[str, str]) -> Layout:
     return layout if located == layout else _spread(replace(located, balancing=True))
 
 
+def with_keys(layout: Layout, keys: Mapping[str, list[str]]) -> Layout:
+    return replace(layout, version=layout.version + 1, keys={**layout.keys, **keys})
+
+
 def with_shards(layout: Layout, shards: int) -> Layout:
     """Begin a new generation of shards, spread over all the machines."""
     others = [node for node in layout.nodes if node.role is not Role.SCORER]

@@ -17,6 +17,7 @@ from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.planning import changes, healing
 from skywatch.cluster.registry import Change
 from skywatch.cluster.right_of_way import RightOfWay
+from skywatch.cluster.supervision.credentials import list_keys
 from skywatch.cluster.supervision.disk import SAMPLE_EVERY_S
 from skywatch.cluster.supervision.survey import Survey
 from skywatch.storage.log import Store
@@ -49,6 +50,7 @@ class Controller:
                         jobs = [
                             tasks.create_task(self._move_replicas(store, registry, layout)),
                             tasks.create_task(self._watch_disks(layout)),
+                            tasks.create_task(list_keys(self._survey, registry, layout)),
                         ]
                     await self._advance(registry, layout)
                 else:

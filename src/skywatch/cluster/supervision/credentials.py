@@ -8,11 +8,14 @@ from typing import Final
 import msgspec
 import psutil
 
-from skywatch.base.errors import InputError
+from skywatch.base.errors import InputError, SkywatchError
 from skywatch.base.private import sync, write_private
-from skywatch.cluster.access import access_of
-from skywatch.cluster.config import AUTHORITY_KEY, Layout, Role, Tls
+from skywatch.cluster.access import StoredRegistry, access_of
+from skywatch.cluster.config import AUTHORITY_KEY, Layout, Machine, Role, Tls
 from skywatch.cluster.planning.certificates import key_id_at, key_id_in, new_key_in
+from skywatch.cluster.planning.changes import with_keys
+from skywatch.cluster.registry import Change
+from skywatch.cluster.supervision.peers import MACHINE_TIMEOUT_S
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.survey import Survey
 from skywatch.storage.log.server.credentials import with_credentials
@@ -84,6 +87,30 @@ async def follow_keys(survey: Survey) -> None:
             for layout in filter(None, await asyncio.gather(*asking)):
                 if all(each.name != config.machine for each in layout.known_machines):
                     supervisor.adopt(layout)  # which ends this process, if the layout is newer
+
+
+async def list_keys(survey: Survey, registry: StoredRegistry, layout: Layout) -> None:
+    """A cluster of an earlier release lists none, and so admits machines that it has removed.
+
+    Every machine must give its own first, since one that the list left out would be shut out.
+    """
+
+    async def key_of(machine: Machine) -> list[str]:
+        with contextlib.suppress(SkywatchError, TimeoutError):
+            async with asyncio.timeout(MACHINE_TIMEOUT_S):
+                asking = survey.peers.request(machine, "POST", "/credentials", Standing, Step())
+                return [(await asking).key]
+        return []
+
+    if layout.keys or not survey.supervisor.config.tls:
+        return
+    while not all(found := await asyncio.gather(*map(key_of, layout.known_machines))):
+        await asyncio.sleep(_LOOK_S)
+    keys = {machine.name: key for machine, key in zip(layout.known_machines, found, strict=True)}
+    listed = with_keys(layout, keys)
+    await registry.edit(
+        lambda now: Change(layout=listed if now.layout == layout else None), "the controller"
+    )
 
 
 def _use(tls: Tls, certificate: bytes) -> None:

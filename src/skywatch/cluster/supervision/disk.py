@@ -1,6 +1,7 @@
 """Whether the data disk works, and how long until it is full at the rate that it has filled."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import shutil
@@ -40,12 +41,16 @@ class DiskWatch:
             await writing
             await asyncio.sleep(SAMPLE_EVERY_S)
 
-    def free_bytes(self) -> int:
-        return shutil.disk_usage(self._folder).free
+    def free_bytes(self) -> int | None:
+        """None if the disk has failed so far that it cannot say."""
+        with contextlib.suppress(OSError):
+            return shutil.disk_usage(self._folder).free
+        return None
 
     def sample(self, now: float) -> None:
-        if not self._samples or now - self._samples[-1][0] >= SAMPLE_EVERY_S:
-            self._samples.append((now, self.free_bytes()))
+        is_due = not self._samples or now - self._samples[-1][0] >= SAMPLE_EVERY_S
+        if is_due and (free := self.free_bytes()) is not None:
+            self._samples.append((now, free))
 
     def days_until_full(self) -> float | None:
         """None unless the disk is filling, and has been watched for `LEAST_S`."""

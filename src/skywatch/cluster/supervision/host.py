@@ -122,11 +122,13 @@ async def _announce(survey: Survey, way: RightOfWay) -> None:
 
 
 async def _watch(survey: Survey) -> None:
-    """Sample the disk, save a layout that it had no room for, and log each alarm once a minute."""
+    """Sample the disk, try again what it has refused, and log each alarm once a minute."""
     while True:
         for _ in range(6):
             survey.disk.sample(uptime())
             survey.supervisor.save()
+            if survey.supervisor.has_moved_replicas:
+                await survey.supervisor.forget_moved_replicas()
             await asyncio.sleep(WATCH_EVERY_S)
         for alarm in alarms_of(await survey.machine()):
             _log.warning("alarm", alarm=alarm)

@@ -23,6 +23,8 @@ class Supervisor:
         self.config = config
         self.children: dict[str, Child] = {}
         self.layout_version = config.layout.version  # the newest that every child runs
+        self.has_moved_replicas = False  # which its disk would not delete
+        self._forgetting = asyncio.Lock()
         self._restart = restart
         self._launches = Launches(lambda: self.config)
         self._saved = config
@@ -73,10 +75,19 @@ class Supervisor:
         ]
         await asyncio.gather(*map(self._remove, old))
         self.start_role(Role.SCORER)
-        await asyncio.to_thread(self._forget_moved_replicas)
+        await self.forget_moved_replicas()
 
-    def _forget_moved_replicas(self) -> None:
+    async def forget_moved_replicas(self) -> None:
         """A lost machine is dropped once three others have each. It returns as a new server."""
+        async with self._forgetting:
+            try:
+                await asyncio.to_thread(self._delete_moved_replicas)
+                self.has_moved_replicas = False
+            except OSError as error:
+                _log.error("cannot delete the replicas that have moved", error=str(error))
+                self.has_moved_replicas = True
+
+    def _delete_moved_replicas(self) -> None:
         config = self.config
         for node in (node for lost in config.layout.lost.values() for node in lost.nodes):
             is_dropped = node.role is Role.STORAGE and node not in config.layout.nodes

@@ -62,6 +62,8 @@ class Survey:
         alarms += upgrading.alarms(config.layout, machines)
         if config.layout.is_rotating:
             alarms.append("a rotation is unfinished, so old keys still work: `credentials rotate`")
+        if config.tls and not config.layout.keys:
+            alarms.append("removed machines' keys still work, until all others answer at once")
         problems += unfinished(config.layout)
         return cluster_status(config, problems, alarms, list(machines))
 
@@ -91,10 +93,12 @@ class Survey:
 
     async def machine(self) -> MachineStatus:
         config, clocks = self.supervisor.config, self.timekeeper.read()
+        nodes = await asyncio.gather(*map(self.node, config.local_nodes))
+        is_unfit = self.disk.has_failed or self.supervisor.has_moved_replicas
         return MachineStatus(
             name=config.machine or "this machine",
-            nodes=await asyncio.gather(*map(self.node, config.local_nodes)),
-            problems=self._own_problems() + [FAILED_DISK] * self.disk.has_failed,
+            nodes=nodes,
+            problems=self._own_problems() + [FAILED_DISK] * is_unfit,
             layout_version=self.supervisor.layout_version,
             release=upgrading.RELEASE,
             edition=edition.SUPPORTED[-1],
