@@ -252,6 +252,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [lost-check-loosened](lost-check-loosened.md): "Lost is told" was loosened after it failed
 - [lost-early-after-hidden-repeat](lost-early-after-hidden-repeat.md): `lost` came early if an aircraft's last message was a repeat that no receiver showed
 - [lost-early-after-upgrade](lost-early-after-upgrade.md): `lost` came early after an upgrade
+- [lost-segment-stops-backups](lost-segment-stops-backups.md): One lost archive file stopped every backup and removal for good
 - [lost-waits-for-settling](lost-waits-for-settling.md): `lost` waits for a backlog's message to settle
 - [lost-wrong-or-missing](lost-wrong-or-missing.md): `lost` came for an aircraft that was heard, and late verdicts left out its incident
 - [machines-outage-hides-spoof](machines-outage-hides-spoof.md): A spoof that came and went while two machines were down was never alerted

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from functools import partial
+from itertools import product
 from typing import Final, Self, TypeAlias, TypeVar
 
 from skywatch.base.errors import FormatError, SkywatchError
@@ -166,6 +167,22 @@ class Sources:
             return sum(file.size for file in manifest.files)
 
         return await self._with_manifest(segment, copy_all)
+
+    async def remains(self, segment: Segment) -> tuple[list[Manifest], dict[File, bytes]]:
+        """Every manifest within reach, and those of their files that have a sound copy."""
+        manifests, sound, failures = [], dict[File, bytes](), list[StoreError]()
+        readers = [read async for read, _ in self._readers(segment, failures)]
+        if bucket := await self._bucket():  # a version that lacks a file is no reader
+            for folder in await in_thread(bucket.files, bucket.name_of(segment)):
+                readers.append(partial(in_thread, bucket.get, folder))
+        for read in readers:
+            with contextlib.suppress(FormatError):
+                if (manifest := decode_manifest(await read(MANIFEST))).fits(segment.ends):
+                    manifests.append(manifest)
+        for file, read in product({file for each in manifests for file in each.files}, readers):
+            if file not in sound and file.matches(data := await read(file.name)):
+                sound[file] = data
+        return manifests, sound
 
     async def _with_manifest(
         self, segment: Segment, work: Callable[[Manifest, list[_Read]], Awaitable[_T]]

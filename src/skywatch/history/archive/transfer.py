@@ -72,6 +72,10 @@ class Remote:
         return _now() < self._failed_at + _DOUBT_S
 
     @property
+    def has_failed(self) -> bool:
+        return self._failed_at > -math.inf
+
+    @property
     def load(self) -> float:
         return self._files / self._window
 

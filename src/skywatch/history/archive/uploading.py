@@ -239,7 +239,7 @@ class Uploader:
             first = (await self._catalogue.get(min(lost))).name
             return (
                 f"the object store has lost or damaged {len(lost):,} segments that no machine "
-                f"within reach has, from {first}: put them back from a backup"
+                f"within reach has, from {first}: put them back from a backup, or `give-up` each"
             )
         waiting = self._backlog.archived - self._progress.stored
         lacks = f"the object store lacks {waiting:,} segments, which stay on the machines"

@@ -121,7 +121,7 @@ async def _copy_segment(
                 f"the backup's copy of segment {name} is damaged, and no archiver within reach has "
                 "it whole. If the retention has thinned it, back up to a new folder"
             ) from error
-        raise
+        raise SkywatchError(f"{error}. If it is lost, see `skywatch give-up --help`") from error
 
 
 def _keep_what_was_held(

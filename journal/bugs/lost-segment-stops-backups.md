@@ -1,0 +1,13 @@
+# One lost archive file stopped every backup and removal for good
+
+Found by an independent test of the operator's tools. One bit flipped in a durable store's only copy of a file. Every `backup` then failed, `machines remove` never returned, and the store could not be removed. By the code, the retention would have stopped there too.
+
+**Cause.** Each of them rightly waits for a segment that is out of reach. Nothing could say that one would never come.
+
+**Fix.** `skywatch give-up` replaces the segment by its sound parts, marked as thinned, in the store or on one machine. All that waited already handles a thinned segment. It first asks every archiver and the store for every file, and refuses if one is silent.
+
+**Not chosen.** A backup that leaves the segment out by itself would replace a whole backup by a partial one whenever a machine was briefly down. A list of lost segments in the registry would need a case in each reader, and would drop the sound parts.
+
+**Cost.** If a segment's index is what was lost, a search by time that happens to probe it still fails.
+
+**Tests.** tests/history/archive/test_giving_up.py.
