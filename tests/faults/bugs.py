@@ -218,8 +218,8 @@ BUGS = {
         "return self._gateway.rivals.send_offs != self._send_offs or cut_off",
         "return False",
     ),
-    "cut-off nodes keep their feeders": Bug(
-        "cut-off nodes send feeders on (speed)",
+    "cut-off nodes leave their ports open": Bug(
+        "cut-off nodes take no new feeders (speed)",
         "cut-ingest-machine",
         "live/ingest/node.py",
         "if self._should_refuse(others_keep_up):",
@@ -250,11 +250,11 @@ BUGS = {
         Route.TWICE,
     ),
     "a cut-off data centre sends feeders away": Bug(
-        "a cut-off data centre keeps its feeders",
+        "cut-off nodes keep their feeders",
         "dc1-is-cut-off",
         "live/ingest/node.py",
-        "if self._node.domain != self._node.machine:",
-        "if False:",
+        "self._ports.refuse_relays()",
+        "self._feeders.send_away(self._feeders)",
         Route.TWICE,
     ),
     "old alerts wait behind an ok": Bug(

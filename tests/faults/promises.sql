@@ -260,10 +260,10 @@ select time, client, gateway, lag_s from delays where mine(client) and time betw
 -- Nor is any from then until the next fault.
 select time, client, gateway, lag_s from delays where mine(client) and time between ended and (select ended from run);
 
--- promise: a cut-off data centre keeps its feeders
--- It cannot know that another would take them. It may close only one of two that a receiver has to it.
+-- promise: cut-off nodes keep their feeders
+-- A feeder drops what it hears while it dials again. So a node may close only one of two that a receiver has to it.
 with own as materialized (
-    from connections join faults on datacenter and len(cut_off) > 0 and address in sick where mine(receiver)
+    from connections join faults on len(cut_off) > 0 and address in sick where mine(receiver)
 )
 select closed as time, receiver, address from own
 where closed between began and ended and not receiver_down and not exists (
@@ -276,11 +276,11 @@ select greatest(opened, began + 3) as time, client, url, least(closed, ended) - 
 from visits, faults, unnest(cut_off) as gateways (base)
 where mine(client) and starts_with(url, base || '/') and kept_s > 1;
 
--- promise: cut-off nodes send feeders on (speed)
--- From 3 s after an ingest node is cut from its peers, it keeps no feeder that reads for over a second.
-select greatest(opened, began + 3) as time, receiver, address, least(closed, ended) - time as kept_s
+-- promise: cut-off nodes take no new feeders (speed)
+-- From 3 s after an ingest node is cut from its peers, no connection to it opens.
+select opened as time, receiver, address
 from connections join faults on address in sick
-where mine(receiver) and len(cut_off) > 0 and not datacenter and habit != 'deaf' and kept_s > 1;
+where mine(receiver) and len(cut_off) > 0 and not datacenter and opened between began + 3 and ended;
 
 -- promise: old alerts come at once (speed)
 -- An alert stream that starts from an old cursor is sent an alert within a second, or stops saying `ok`.

@@ -20,7 +20,7 @@ SPOILINGS = {
     "a lost data centre delays few (speed)": "update deliveries set received = received + 5",
     "a lost data centre is only partial (speed)": "update statuses set delayed = partial",
     "a data centre's return disturbs nobody (speed)": "update statuses set delayed = not partial",
-    "a cut-off data centre keeps its feeders": "update connections "
+    "cut-off nodes keep their feeders": "update connections "
     "set receiver_down = false, closed = (select min(began) + 2 from faults)",
 }
 

@@ -64,3 +64,18 @@ async def test_the_time_that_it_was_cut_off_is_no_reason_to_send_feeders_away(mo
         rig.world.cuts.clear()
         await until(lambda: rig.serials(0) == list(range(10)))
         assert not reader.at_eof()
+
+
+@pytest.mark.parametrize("is_alone", [False, True])
+async def test_a_machine_that_could_be_healed_keeps_its_feeders_and_takes_no_more(is_alone):
+    async with Rig(machines="abcd", datacenters="xyzx") as rig:
+        reader, writer = await rig.connect("r0")
+        rig.world.isolate("a")
+        if is_alone:
+            rig.world.cuts.add(("a", "d"))
+        writer.write(messages([0]))
+        await until(lambda: "cut off" in str(rig.nodes[0].problems()))
+        await asyncio.sleep(2)
+        assert ("refusing feeders" in rig.nodes[0].problems()) == is_alone
+        assert not reader.at_eof()
+        rig.world.cuts.clear()

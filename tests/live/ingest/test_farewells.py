@@ -1,4 +1,4 @@
-"""Sending feeders away over a path that is cut, with real sockets."""
+"""Which feeders a node sends on, and which it must keep, with real sockets."""
 
 import asyncio
 import contextlib
@@ -6,15 +6,14 @@ import ctypes
 import select
 import socket
 import struct
-import time
 
 import pytest
 
-from skywatch.live.ingest.connections import Connection
-from skywatch.live.ingest.farewells import LONGEST_CUT_S, Farewells
-from skywatch.live.ingest.sweep import Feeders
+from skywatch.live.ingest import node as ingest
+from tests.core.intake.streams import hello
 from tests.live.ingest.rig import Rig, until
-from tests.live.ingest.test_node import messages
+from tests.live.ingest.test_node import cut_off, messages
+from tests.support.cluster import uuid_of
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
 
@@ -33,84 +32,6 @@ def cut(link):
     link.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
 
 
-@pytest.fixture
-def after_a_cut(request):
-    with (
-        socket.create_server(("127.0.0.1", 0)) as server,
-        socket.create_connection(server.getsockname()) as feeder,
-        server.accept()[0] as ours,
-    ):
-        feeders = Feeders()
-        feeders.add(connection := Connection(ours, 0))
-        farewells = Farewells(feeders)
-        feeder.sendall(bytes(getattr(request, "param", 60_000)))
-        time.sleep(0.3)  # until that is acknowledged, or it would be sent again
-        with cut(feeder):
-            time.sleep(0.6)
-            farewells.owe(feeders, 0.0)
-            farewells.send(0.2, refusing=True)
-            assert not connection.sent_away
-        yield feeder, connection, farewells
-
-
-def send_until(condition, farewells, now, *, refusing):
-    for _ in range(1200):
-        farewells.send(now, refusing=refusing)
-        if condition():
-            return
-        time.sleep(0.05)
-    pytest.fail("it never happened")
-
-
-def test_a_feeder_is_sent_away_once_its_kernel_answers_again(after_a_cut):
-    feeder, _, farewells = after_a_cut
-    send_until(lambda: select.select([feeder], [], [], 0)[0], farewells, 20.0, refusing=False)
-    assert feeder.recv(1) == b""
-
-
-@pytest.mark.parametrize("after_a_cut", [10_000], indirect=True)
-def test_a_busy_feeder_is_sent_away_and_all_that_its_kernel_then_delivers_is_read(after_a_cut):
-    feeder, connection, farewells = after_a_cut
-    send_until(lambda: connection.sent_away, farewells, 20.0, refusing=False)
-    feeder.sendall(b"held")
-    feeder.close()
-    assert connection.socket.makefile("rb").read() == bytes(10_000) + b"held"
-
-
-@pytest.mark.parametrize("after_a_cut", [100], indirect=True)
-def test_a_feeder_whose_buffer_will_not_fill_is_left_to_deliver(after_a_cut):
-    _, connection, farewells = after_a_cut
-    send_until(lambda: connection.unheard_s < 0.3, farewells, 20.0, refusing=False)
-    farewells.send(20.0, refusing=False)
-    assert not connection.sent_away
-
-
-@pytest.mark.parametrize("refusing", [False, True])
-def test_after_a_long_cut_it_first_delivers_and_leaves_only_if_it_must(after_a_cut, refusing):
-    feeder, connection, farewells = after_a_cut
-    send_until(lambda: connection.unheard_s < 0.3, farewells, LONGEST_CUT_S, refusing=refusing)
-    farewells.send(LONGEST_CUT_S, refusing=refusing)
-    assert not connection.sent_away
-    send_until(
-        lambda: feeder.send(b"x") and not farewells._owed,
-        farewells,
-        LONGEST_CUT_S,
-        refusing=refusing,
-    )
-    assert connection.sent_away == refusing
-
-
-@pytest.mark.xfail(reason="flap-drops-feeders-backlog", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("after_a_cut", [10_000], indirect=True)
-def test_a_busy_feeder_with_room_in_its_buffer_is_left_to_deliver(after_a_cut):
-    """Once it has hung up, a second cut makes its kernel drop all that it holds."""
-    _, connection, farewells = after_a_cut
-    send_until(lambda: connection.unheard_s < 0.3, farewells, 20.0, refusing=False)
-    farewells.send(20.0, refusing=False)
-    assert not connection.sent_away
-
-
-@pytest.mark.xfail(reason="sent-on-feeder-loses", strict=True, raises=AssertionError)
 async def test_an_only_plain_connection_loses_nothing_to_a_cut():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
@@ -123,3 +44,46 @@ async def test_an_only_plain_connection_loses_nothing_to_a_cut():
         writer.close()
         rig.world.cuts.clear()
     assert rig.serials(0) == [0, 1]
+
+
+async def test_a_busy_feeder_is_left_to_deliver_after_a_cut():
+    """Once it has hung up, a second cut makes its kernel drop all that it holds."""
+    async with Rig() as rig:
+        with socket.create_connection(("127.0.0.1", rig.specs[0].ports["feed"])) as feeder:
+            feeder.sendall(hello(uuid_of("r0")) + messages(range(1000)))
+            await until(lambda: len(rig.serials(0)) == 1000)
+            with cut(feeder):
+                await cut_off(rig)
+                await asyncio.sleep(4)
+            rig.world.cuts.clear()
+            await until(lambda: not rig.nodes[0].problems())
+            await asyncio.sleep(3)
+            assert not select.select([feeder], [], [], 0)[0]
+
+
+@pytest.mark.parametrize(("nodes", "stalled"), [((0, 0), 0), ((0, 0), 1), ((0, 2), 0)])
+async def test_a_pair_is_parted_only_once_neither_is_stalled(nodes, stalled, monkeypatch):
+    monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
+    async with Rig(nodes=3, machines="aba") as rig, asyncio.timeout(60):
+        links = [await rig.connect("r0", index) for index in nodes]
+        for serial in range(100):
+            links[1 - stalled][1].write(messages([serial]))
+            await asyncio.sleep(0.05)
+        assert not any(reader.at_eof() for reader, _ in links)
+        while not any(reader.at_eof() for reader, _ in links):
+            serial += 1
+            for _, writer in links:
+                writer.write(messages([serial]))
+            await asyncio.sleep(0.05)
+        for _, writer in links:
+            writer.close()
+
+
+async def test_a_node_that_is_cut_off_and_full_sends_its_feeders_on(monkeypatch):
+    async with Rig() as rig:
+        reader, _writer = await rig.connect("r0")
+        await cut_off(rig)
+        with monkeypatch.context() as patch:
+            patch.setattr("skywatch.live.ingest.recorder.MOST_IN_MEMORY", -1)
+            await until(reader.at_eof)
+        rig.world.cuts.clear()

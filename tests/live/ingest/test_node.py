@@ -47,13 +47,21 @@ async def closed(reader):
             assert await reader.read() == b""
 
 
-async def cut_off(rig, reader):
-    """Until the reader is sent away. It takes a commit that fails, so another feeder sends."""
+async def cut_off(rig):
+    """Until its ports begin to close. Another feeder gives it something to commit."""
     _, other = await rig.connect("r7")
-    rig.world.isolate("a")
-    other.write(messages([0]))
-    other.close()
-    await closed(reader)
+    with structlog.testing.capture_logs() as logs:
+        rig.world.isolate("a")
+        other.write(messages([0]))
+        other.close()
+        await until(lambda: any(each["event"] == "refusing feeders" for each in logs))
+
+
+async def send_away(rig, reader):
+    """As a node does that is cut off, and has no more room."""
+    await cut_off(rig)
+    with mock.patch.object(recorder, "MOST_IN_MEMORY", -1):
+        await closed(reader)
 
 
 def filter_or_skip(sock):
@@ -322,11 +330,11 @@ async def test_a_proxy_header_is_required_when_configured_and_names_the_peer(hea
 
 async def test_cut_off_it_refuses_feeders_keeps_what_it_read_and_recovers():
     async with Rig() as rig:
-        reader, writer = await rig.connect("r0")
+        _reader, writer = await rig.connect("r0")
         rig.world.isolate("a")
         writer.write(messages(range(50)))
-        await closed(reader)
-        writer.write(messages(range(50, 60)))  # already on its way
+        await until(lambda: "refusing feeders" in rig.nodes[0].problems())
+        writer.write(messages(range(50, 60)))
         assert "cannot record" in rig.nodes[0].problems()[0]
         with pytest.raises(ConnectionRefusedError):
             await rig.connect("r0")
@@ -397,20 +405,18 @@ async def test_the_log_says_that_more_is_to_come_while_its_feeders_are_behind_a_
             writer.close()
 
 
-async def test_a_node_that_hears_no_other_machine_sends_feeders_away_without_waiting(monkeypatch):
+async def test_a_node_that_hears_no_other_machine_refuses_feeders_without_waiting(monkeypatch):
     monkeypatch.setattr(ingest, "STALLED_TICKS", 10_000)
     async with Rig() as rig:
-        reader, writer = await rig.connect("r0")
         rig.world.isolate("a")
-        writer.write(messages([0]))
-        await closed(reader)
+        await until(lambda: "refusing feeders" in rig.nodes[0].problems())
         rig.world.cuts.clear()
 
 
 async def test_a_feeder_that_ignores_being_sent_away_loses_nothing_once_the_node_recovers():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
-        await cut_off(rig, reader)
+        await send_away(rig, reader)
         rig.world.cuts.clear()
         await until(lambda: not rig.nodes[0].problems(), timeout_s=50)
         writer.write(messages(range(10)))
@@ -437,7 +443,7 @@ async def test_a_feeder_that_only_writes_is_told_of_the_first_write_that_is_not_
 async def test_frames_that_the_network_held_past_the_farewell_are_recorded():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
-        await cut_off(rig, reader)
+        await send_away(rig, reader)
         await asyncio.sleep(door.CLOSING_S + 1)
         writer.write(messages(range(10)))
         writer.close()
@@ -503,9 +509,9 @@ def half_open(monkeypatch):
 
 async def test_a_closing_port_waits_for_a_connection_that_only_the_feeder_has_opened(half_open):
     async with Rig() as rig:
-        reader, _writer = await rig.connect("r0")
+        _reader, _writer = await rig.connect("r0")
         _, late = await rig.connect()
-        await cut_off(rig, reader)
+        await cut_off(rig)
         await asyncio.sleep(door.CLOSING_S + 1)
         late.write(hello(uuid_of("r1")) + messages(range(10)))
         late.close()
@@ -516,9 +522,9 @@ async def test_a_closing_port_waits_for_a_connection_that_only_the_feeder_has_op
 async def test_a_connection_that_stays_half_open_does_not_keep_a_port_shut(half_open, monkeypatch):
     monkeypatch.setattr(door, "LONGEST_CLOSING_S", 1.0)
     async with Rig() as rig:
-        reader, _writer = await rig.connect("r0")
+        _reader, _writer = await rig.connect("r0")
         _, _scanner = await rig.connect()
-        await cut_off(rig, reader)
+        await cut_off(rig)
         rig.world.cuts.clear()
         with structlog.testing.capture_logs() as logs:
             await until(lambda: any(each["event"] == "taking feeders" for each in logs), 20)
@@ -627,8 +633,8 @@ async def test_two_connections_part_as_soon_as_the_other_node_is_back(monkeypatc
     monkeypatch.setattr(ingest, "RESTING_TICKS", 10_000)
     monkeypatch.setattr(peers, "SETTLED_REPORTS", 10_000)
     async with Rig(nodes=2) as rig:
-        reader, _writer = await rig.connect("r1")
-        await cut_off(rig, reader)
+        _reader, _writer = await rig.connect("r1")
+        await cut_off(rig)
         rig.world.cuts.clear()
         await until(lambda: not any(node.problems() for node in rig.nodes.values()))
         older, _writer = await rig.connect("r0", index=1)
@@ -651,13 +657,11 @@ async def test_two_connections_to_two_nodes_of_one_machine_are_parted():
         second.close()
 
 
-async def test_a_feeder_that_names_itself_as_the_others_are_sent_away_loses_nothing():
+async def test_a_feeder_that_names_itself_as_the_port_closes_loses_nothing():
     async with Rig() as rig:
-        (early, _staying), (reader, writer) = await rig.connect("r0"), await rig.connect()
-        await cut_off(rig, early)
-        writer.write(hello(uuid_of("r1")))
-        await closed(reader)
-        writer.write(messages(range(10)))  # already on its way
+        _, writer = await rig.connect()
+        await cut_off(rig)
+        writer.write(hello(uuid_of("r1")) + messages(range(10)))
         rig.world.cuts.clear()
         await until(lambda: rig.serials(1) == list(range(10)))
 
@@ -671,10 +675,9 @@ async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothi
                 folder / "reserve"
             ]
 
-        reader, writer = await rig.connect("r0")
+        _reader, writer = await rig.connect("r0")
         rig.world.isolate("a")
         writer.write(messages(range(50)))
-        await closed(reader)
         await until(lambda: list(folder.glob("*.parcel")))
         await rig.crash(0)
         shutil.copytree(folder, tmp_path / "old")
@@ -707,8 +710,9 @@ async def test_a_clock_that_steps_back_or_on_never_breaks_the_order_of_the_log()
         await asyncio.sleep(2.5)  # until the nodes have heard each other
         rig.clock_error_s = -300
         writer.write(messages([1]))
-        await closed(reader)
-        assert "behind its log" in rig.nodes[0].problems()[0]
+        await until(lambda: "refusing feeders" in rig.nodes[0].problems())
+        await until(lambda: list(rig.nodes[0].data_dir.glob("*.parcel")))
+        assert "behind its log" in rig.nodes[0].problems()[0] and not reader.at_eof()
         rig.clock_error_s = 300
         await until(lambda: rig.serials(0) == [1] and not rig.nodes[0].problems())
     assert_chained(rig)
@@ -783,8 +787,7 @@ async def test_feeders_stay_while_every_node_is_slow_and_what_they_send_is_held(
             writer.close()
 
 
-@pytest.mark.parametrize("reason", ["KEEP_S", "MOST_IN_MEMORY"])
-async def test_a_node_that_alone_is_behind_keeps_only_connections_while_it_can(monkeypatch, reason):
+async def test_a_node_that_alone_is_behind_keeps_only_connections_until_it_is_full(monkeypatch):
     commit, recovered = ingest._Ingest._commit, asyncio.Event()
 
     async def slowly(self, *arguments):
@@ -809,7 +812,7 @@ async def test_a_node_that_alone_is_behind_keeps_only_connections_while_it_can(m
         await feed_until(lambda: len(sent) > enough)
         assert not only[0].at_eof()
         with monkeypatch.context() as patch:
-            patch.setattr(ingest if reason == "KEEP_S" else recorder, reason, -1)
+            patch.setattr(recorder, "MOST_IN_MEMORY", -1)
             await closed(only[0])
         recovered.set()
         for _, writer in (only, spare, other):

@@ -313,6 +313,10 @@ class FakeBus(Bus):
     def connected(self):
         return any(len(self.world.peers(server)) > 1 for server in self.store.servers())
 
+    async def reaches(self, machine):
+        await wait("knock")
+        return self.world.linked(self.store.machine, machine)
+
     async def is_cut_off(self):
         await wait("knock")
         unreached = [each for each in MACHINES if not self.world.linked(self.store.machine, each)]

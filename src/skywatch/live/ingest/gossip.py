@@ -9,7 +9,7 @@ from prometheus_client import Counter
 from skywatch.base.jit import Array
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, Batch
-from skywatch.live.ingest.connections import Connection
+from skywatch.live.ingest.connections import PROBE_S, Connection
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.peers import Peers, Report, as_bits
 from skywatch.live.ingest.sweep import Feeders
@@ -37,9 +37,11 @@ class Gossip:
         self._count = 0
         self._ignoring: dict[Connection, int] = {}  # for how many reports
         self._hearing: Array = np.zeros(0, np.int64)
+        self._more_to_come = False  # so a silent feeder may hold frames
 
-    def note(self, batch: Batch) -> None:
+    def note(self, batch: Batch, *, more_to_come: bool = False) -> None:
         """Only a long frame with a sound checksum shows an antenna. Noise passes for short ones."""
+        self._more_to_come = more_to_come
         for copies in (batch.receptions, batch.unplaced):
             is_proof = (copies["flags"] & BACKLOG == 0) & (copies["head"] >> 27 != _ALL_CALL)
             heard = np.flatnonzero(np.bincount(copies["receiver"][is_proof]))
@@ -52,14 +54,15 @@ class Gossip:
         for report in heard:
             self._compare(report, feeds, receivers, now)
             self._cutter.quarantines.hear(report.quarantines, now)
-        staying, spooling = self._feeders.roll.staying, self._feeders.roll.spooling
-        sending = self._sending(now)
-        if spare := self.peers.to_send_on(staying, sending, slow=health.slow, spooling=spooling):
+        roll, sending = self._feeders.roll, self._sending(now)
+        stalled = self._stalled(sending, now)
+        sound = [pair for pair in roll.staying if pair[1] not in stalled]
+        if spare := self.peers.to_send_on(sound, sending, slow=health.slow, spooling=roll.spooling):
             self._feeders.send_away(spare)
             SENT_ON.inc(len(spare))
             sending = self._sending(now)
-        roll = self._feeders.roll
-        self._reset_deaf(dict(roll.staying) if health.prompt and roll.away else {}, sending, now)
+        roll, is_calm = self._feeders.roll, health.prompt and not self._more_to_come
+        self._reset_deaf(dict(roll.staying) if is_calm and roll.away else {}, sending, now)
         chosen = self._to_describe(receivers)
         stations = self._cutter.intake.describe(feeds[chosen], now)
         feeders = len(roll.staying) if health.has_room else None
@@ -89,6 +92,37 @@ class Gossip:
             each: not alone.isdisjoint(each.feeds.values())
             for each in self._feeders
             if not each.relay and not sending.isdisjoint(each.feeds.values())
+        }
+
+    def covered(self, now: float) -> list[Connection]:
+        """The plain connections that owe no backlog, and whose receivers feed a well node too."""
+        roll = self._feeders.roll
+        covered = compress(roll.staying, self.peers.are_covered(roll.receivers))
+        return self._live([each for _, each in covered if each.is_plain], now)
+
+    def _live(self, connections: list[Connection], now: float) -> list[Connection]:
+        known = [each for each in connections if each.feed >= 0]
+        feeds = np.array([each.feed for each in known], np.int64)
+        return [*compress(known, self._cutter.intake.are_live(feeds, now))]
+
+    def _stalled(self, sending: Array, now: float) -> set[Connection]:
+        """The plain connections that do not keep up with another of the same receiver, or may not.
+
+        Such a one must stay, since its feeder would drop what it has yet to deliver. Nor can it
+        stand in for the other.
+        """
+        roll, peers = self._feeders.roll, self.peers
+        rows = roll.receivers
+        is_heard = (peers.elsewhere(rows) >= 0) | (peers.elsewhere(rows, here=True) >= 0)
+        twins = [
+            each for _, each in compress(roll.staying, is_heard | (np.bincount(rows)[rows] > 1))
+        ]
+        busy = {*rows[is_heard].tolist(), *sending.tolist()}
+        return {
+            each
+            for each in {*twins}.difference(self._live(twins, now))
+            if each.is_plain
+            and (each.sender in busy or self._more_to_come or each.unheard_s > PROBE_S + 1)
         }
 
     def _sending(self, now: float) -> Array:

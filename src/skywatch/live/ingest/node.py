@@ -1,7 +1,7 @@
 """The ingest role: each tick it reads its feeders, and commits what they sent to its log.
 
-It takes feeders unless another node may serve them better. Then it closes its ports and ends its
-side of connections, so that feeders try that one. It records whatever it has read when it can.
+It takes feeders unless another node may serve them better. Then it closes its ports, and sends on
+those that lose nothing by dialling again. It records whatever it has read when it can.
 """
 
 import asyncio
@@ -37,7 +37,6 @@ from skywatch.live.ingest.congestion import Congestion
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.courier import Courier
 from skywatch.live.ingest.cutter import Cutter
-from skywatch.live.ingest.farewells import Farewells
 from skywatch.live.ingest.gossip import Gossip, Health
 from skywatch.live.ingest.headroom import Headroom, subscribe_to_headway
 from skywatch.live.ingest.holding import Holding
@@ -60,10 +59,7 @@ since a frozen node cannot blame its log for the time that it lost."""
 SLOW_TICKS: Final = 3
 STALLED_TICKS: Final = 10
 HOPELESS_TICKS: Final = 25
-"""How far behind a node on a healthy machine must be before it sends its feeders away. It is long,
-since moving a feeder can lose frames, and keeping it only makes them late."""
-KEEP_S: Final = 120.0
-"""A node that refuses feeders keeps only connections this long, unless it is cut off or full."""
+"""How far behind a node on a healthy machine must be before it refuses feeders."""
 RESTING_TICKS: Final = 150
 """From when it refused feeders or its machine was slow, until it asks for its share of them.
 A slow machine often looks well as soon as its feeders have left."""
@@ -133,13 +129,13 @@ class _Ingest:
         self._lease = Lease(node, lambda: -math.inf)
         self._jobs, self._ending = Jobs(self._note_failure), asyncio.Event()
         self._failure: BaseException | None = None
-        self._stop_by = self._closed_at = math.inf
+        self._stop_by = math.inf
         self._ports = Ports(node, self._feeders, self._learn_who_may_feed, self._jobs)
-        self._farewells = Farewells(self._feeders)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
         self._congestion = Congestion()
         self._unacknowledged: set[Connection] = set()
         self._stopping = self._catching_up = self._cut_off = False
+        self._is_isolated = False  # it is cut off, and not just with its whole data centre
         self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
         self._woke = 0  # the tick of its last start or thaw
         self._joined = 0  # and the last at which its data centre reached no majority
@@ -193,7 +189,7 @@ class _Ingest:
         behind = self._recorder.ticks_behind
         if (ahead_s := self._recorder.through - self._node.now()) > 1.0:
             return f"cannot record: its clock is {ahead_s:.0f} s behind its log"
-        if behind > SLOW_TICKS and self._cut_off:
+        if self._is_isolated or (behind > SLOW_TICKS and self._cut_off):
             return "cannot record: it is cut off from the other machines"
         if behind > (STALLED_TICKS if self._node.store.bus.connected else SLOW_TICKS):
             return "cannot record: no majority of storage nodes takes its writes in time"
@@ -221,6 +217,7 @@ class _Ingest:
             lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S
             await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
             self._cut_off &= not bus.connected
+            self._is_isolated &= self._cut_off
             self._resends.note_clock(uptime(), now())
             cut_s = lookouts.cut_for_s()
             awaited = self._resends.are_awaited(uptime(), connected=bus.connected, cut_s=cut_s)
@@ -241,7 +238,6 @@ class _Ingest:
             if self._recorder.in_order and self._recorder.ticks_behind > SLOW_TICKS:
                 await self._slices.publish_watermark(None)
             self._open_or_close()
-            self._farewells.send(uptime(), refusing=not self._ports.are_open)
             if self._recorder.is_empty:
                 self._acknowledge()  # those whose last Ack was put off, or had nothing to record
             self._ticks += 1
@@ -304,17 +300,17 @@ class _Ingest:
             self._recorder.add(batch, through, more_to_come=True)
             return
         batch = self._cutter.cut(sweep, now)
-        self._gossip.note(batch)
         self._congestion.note(batch.receptions, uptime())
         self._resends.note_congestion(uptime(), self._congestion.lasted_s)
-        awaited |= self._congestion.lasted_s > 0
+        awaited |= self._congestion.lasted_s > 0 or self._cutter.is_thawing
+        self._gossip.note(batch, more_to_come=awaited)
         self._catching_up = self._stopping and bool(
             sweep.behind or self._feeders.busy or np.any(batch.receptions["flags"] & BACKLOG)
         )
         # A relay is acknowledged by this tick's parcels, so its copies must be in them.
         relays = np.array([each.sender for each in sweep.changed if each.relay], np.int64)
         batch = self._sieve.sift(batch, through, layout.tick_s, None if self._stopping else relays)
-        parcels = self._recorder.add(batch, through, awaited or self._cutter.is_thawing)
+        parcels = self._recorder.add(batch, through, awaited)
         self._feeders.close(each for each in self._cutter.dropped if not each.closed)
         for connection in sweep.changed:
             if connection.relay and isinstance(row := connection.sender, int):
@@ -347,8 +343,7 @@ class _Ingest:
                 self._node.log.error("refusing feeders", reason=self._problem())
                 self._rested = self._ticks + RESTING_TICKS
                 self._ports.close()
-                self._closed_at = uptime()
-            self._farewells.owe(self._to_send_on(), uptime())
+            self._feeders.send_away(self._to_send_on())
         elif (
             self._ports.are_shut and not self._stopping and (self._is_prompt or not others_keep_up)
         ):
@@ -361,15 +356,11 @@ class _Ingest:
 
     def _to_send_on(self) -> list[Connection]:
         """Plain Beast drops what it hears while it dials, and may know no other address. So it
-        goes only if a node that is well has its other connection, or if staying is worse."""
-        must_go = self._cut_off or self._recorder.is_full or self._is_behind_its_log
-        if must_go or uptime() - self._closed_at > KEEP_S:
+        goes only if a node that is well has its other connection, or if it is no longer read."""
+        if self._recorder.is_full:
             return list(self._feeders)
-        roll = self._feeders.roll
-        covered = self._gossip.peers.are_covered(roll.receivers)
-        return [
-            each for (_, each), ok in zip(roll.staying, covered, strict=True) if ok or each.relay
-        ]
+        spare = [] if self._cut_off else self._gossip.covered(self._node.now())
+        return [*(each for each in self._feeders if each.relay), *spare]
 
     @property
     def _is_behind_its_log(self) -> bool:
@@ -381,17 +372,17 @@ class _Ingest:
         return self._ticks - self._lagged >= _STEADY_TICKS
 
     def _should_refuse(self, others_keep_up: bool) -> bool:
-        """A node that is merely behind keeps its feeders, and holds what they send on its disk.
+        """A node that is merely behind takes feeders, and holds what they send on its disk.
 
         It sends none to others that are overloaded too, or that have no majority either. A data
-        centre that is cut off cannot tell that the others have one, so it keeps its feeders.
+        centre that is cut off cannot tell that the others have one, so it takes feeders.
         """
         bus, behind = self._node.store.bus, self._recorder.ticks_behind
         if self._node.domain != self._node.machine:
             self._joined = self._joined if bus.connected else self._ticks
             behind = min(behind, self._ticks - self._joined)
         return (
-            (behind > SLOW_TICKS and self._cut_off)
+            self._is_isolated
             or (behind > STALLED_TICKS and bus.slow and self._gossip.peers.any_keeps_up)
             or (others_keep_up and (behind > HOPELESS_TICKS or self._is_behind_its_log))
         )
@@ -402,7 +393,15 @@ class _Ingest:
             await self._tick()
             if not bus.connected:
                 self._cut_off = await bus.is_cut_off()
+                self._is_isolated = self._cut_off and not await self._reaches_its_datacenter()
                 await asyncio.sleep(_KNOCK_EVERY_S)
+
+    async def _reaches_its_datacenter(self) -> bool:
+        """If not, it may be given up for lost, and then only known feeders are waited for."""
+        node, layout = self._node, self._node.newest_layout
+        others = {name for name, domain in layout.domains.items() if domain == node.domain}
+        knocks = map(node.store.bus.reaches, others - {node.machine, *layout.lost})
+        return node.domain != node.machine and all(await asyncio.gather(*knocks))
 
     @property
     def _is_leaving(self) -> bool:

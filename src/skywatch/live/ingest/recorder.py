@@ -152,12 +152,12 @@ class Recorder:
         """
         first = self._next
         before = self.through
+        stuck = through <= before  # its clock is behind its log
         self.through, self._more_to_come = max(through, self.through), more_to_come
         for part, backlog in _parcels_of(batch):
             parcel = self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
-            parcel.urgent = self.sieve.waited_s > URGENT_S
+            parcel.urgent = stuck or self.sieve.waited_s > URGENT_S
             self._next += 1
-        stuck = through <= before  # its clock is behind its log
         if stuck or not self.every_s or self._period_of(through) > self._period_of(before):
             self._ticked.set()
         if self.ticks_behind or self._ticked.is_set():

@@ -67,6 +67,10 @@ class Bus(ABC):
         return False
 
     @abstractmethod
+    async def reaches(self, machine: str) -> bool:
+        """Whether that machine answers a knock, even if its server is dead."""
+
+    @abstractmethod
     async def is_cut_off(self) -> bool:
         """Whether it is not connected, and processes on other machines may be.
 

@@ -38,19 +38,27 @@ class NatsBus(Bus):
         lately = {link.server.datacenter for link in links if link.unlinked < _LATELY_PROBES}
         return bool(lately - {link.server.datacenter for link in links if link.linked} - {None})
 
+    async def reaches(self, machine: str) -> bool:
+        return bool(await self._reached({machine}))
+
     async def is_cut_off(self) -> bool:
         if self.connected:
             return False
+        domains = self._links.domains
+        reached = {domains[machine] for machine in await self._reached({*domains})}
+        return len({*domains.values()} - reached) > 1 and not self.connected
+
+    async def _reached(self, machines: set[str]) -> set[str]:
         loop, tls = asyncio.get_running_loop(), self._links.access.tls
         context = tls.client_context() if tls else None
         knocks = {
             loop.run_in_executor(_KNOCKERS, _is_in_reach, server, context): server.machine
             for server in self._links.access.servers
+            if server.machine in machines
         }
-        domains = self._links.domains
-        done, _ = await asyncio.wait(knocks, timeout=3 * _KNOCK_S)  # a name may take longer
-        reached = {domains[knocks[knock]] for knock in done if knock.result()}
-        return len({*domains.values()} - reached) > 1 and not self.connected
+        if knocks:
+            await asyncio.wait(knocks, timeout=3 * _KNOCK_S)  # a name may take longer
+        return {machine for knock, machine in knocks.items() if knock.done() and knock.result()}
 
     @property
     def round_trip_s(self) -> float:
