@@ -189,6 +189,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [full-ingest-stops-reading](full-ingest-stops-reading.md): A cut-off ingest node stopped reading after six minutes, with room on its disk
 - [gap-card-overstates](gap-card-overstates.md): A gap's card overstated it, and its alarm vanished unseen
 - [gate-votes-away-writes](gate-votes-away-writes.md): An old disk could win the gate's tie-break
+- [gateway-backlog-floods-links](gateway-backlog-floods-links.md): Gateways that were far behind downloaded their backlog many times over
 - [geojson-after-close](geojson-after-close.md): A closed event's GeoJSON had honest positions as its claims
 - [gliders-make-a-spot](gliders-make-a-spot.md): Three honest gliders in one thermal made a spot
 - [good-clocks-rejected](good-clocks-rejected.md): Intake took a queue for a bad counter, and a counter's step for lag

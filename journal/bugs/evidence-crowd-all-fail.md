@@ -16,6 +16,9 @@ We set no limit on how many may wait, since a program that asks for twenty at on
 
 The second run was of a restarted cluster with no live traffic. A verdict stream paused for at most 0.34 s in either.
 
+The rest failed because their wait for a turn counted towards the 12 s. It no longer does: a query may wait two minutes, as a replay may, and one whose client leaves is dropped.
+In a test with slowed reads, all of 50 are answered. The run above was not repeated.
+
 **Cost.** A query that waits for an archive file holds up its operator's others on that gateway, for up to 12 s.
 
-**Tests.** The last two in tests/live/gateway/test_evidence.py.
+**Tests.** The last three in tests/live/gateway/test_evidence.py.

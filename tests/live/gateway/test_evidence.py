@@ -129,6 +129,18 @@ async def test_a_crowd_of_queries_take_turns_and_hold_up_no_other_operator(rig, 
     assert all(each["complete"] for each in await crowd)
 
 
+async def test_a_query_is_not_failed_for_the_time_that_others_took(rig, api, monkeypatch):
+    async def read_evidence(*_):
+        return await asyncio.sleep(0.06, {"samples": [], "complete": True, "partial": False})
+
+    monkeypatch.setattr(incidents, "read_evidence", read_evidence)
+    monkeypatch.setattr(incidents, "reading_the_past", lambda gateway: gateway.patience(2.0))
+    await commit(rig, outcome([], [west := change(1, "opened", WEST)], issued=time.time()))
+    await (await Stream.open(api.gateway, "alerts", 0)).next("alert")
+    crowd = (api.ask("get", EVIDENCE, incident=west.incident) for _ in range(50))
+    assert all(each["complete"] for each in await asyncio.gather(*crowd))
+
+
 async def test_a_gateway_that_only_runs_out_of_time_does_not_say_it_is_cut_off(api):
     with pytest.raises(web.HTTPServiceUnavailable) as refusal:
         async with api.gateway.app[GATEWAY].patience(0.01):

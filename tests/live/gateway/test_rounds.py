@@ -6,6 +6,7 @@ import time
 import pytest
 
 from skywatch.cluster.registry import Registry
+from skywatch.formats.tick import encode_tick
 from skywatch.live.delivery import publisher, shards
 from skywatch.live.delivery.excerpts import Excerpt, Query
 from skywatch.live.delivery.publisher import Publisher
@@ -14,7 +15,7 @@ from skywatch.live.gateway import backlog, pages
 from skywatch.live.gateway.gateway import GATEWAY
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, lost, outcome, verdict
 from tests.live.gateway.rig import Stream, make_tick, until
-from tests.storage.log.fake import now, simulate
+from tests.storage.log.fake import FakeLane, now, simulate
 
 TICKS, TICK_VERDICTS = 12, 500
 
@@ -173,6 +174,35 @@ def test_a_small_operator_does_not_resume_at_the_pace_of_a_large_one(monkeypatch
         return counts
 
     assert simulate(scenario, seed=0) == [TICKS, 2]
+
+
+def test_a_long_backlog_is_downloaded_once_and_an_abandoned_one_is_let_go(monkeypatch):
+    monkeypatch.setattr(shards, "OPERATOR_BYTES", 20_000)
+    ticks, fetched, fetch = 600, [], FakeLane.fetch
+
+    async def counting(*asked):
+        fetched.append(len((found := await fetch(*asked)) or ()))
+        return found
+
+    async def scenario(world):
+        store, tick = world.store("a"), make_tick(outcome([verdict(n, WEST) for n in range(50)]))
+        writer = await (await store.log("s")).take_over()
+        for _ in range(ticks):
+            await writer.append(encode_tick(tick))
+        monkeypatch.setattr(FakeLane, "fetch", counting)
+        reader, last, count = ShardReader(world.store("b"), "s", "b"), 0, 0
+        while last < ticks:
+            excerpt = await reader.read(Query(last, {"west": last}))
+            assert [part.number for part in excerpt.parts] == [*range(last + 1, excerpt.last + 1)]
+            last, count = excerpt.last, count + 1
+        assert count > 100 and sum(fetched) < 1.1 * ticks
+        await reader.read(Query(0, {"west": 0}))
+        await asyncio.sleep(120)
+        fetched.clear()
+        await asyncio.sleep(60)
+        assert not fetched
+
+    simulate(scenario, seed=0)
 
 
 async def test_a_tick_too_large_for_the_bus_comes_from_the_log(rig, monkeypatch, log_reads):

@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Coroutine, Iterator
-from typing import Any, Final
+from collections.abc import AsyncGenerator, Coroutine, Iterator
+from typing import Any, Final, NamedTuple
 
 from skywatch.base.packing import pack
 from skywatch.formats.tick import decode_tick
 from skywatch.live.delivery.excerpts import Excerpt, Query
 from skywatch.live.delivery.publisher import FORMAT, HOLD_S, Answer, decode_answer, subject
-from skywatch.storage.log import Store
+from skywatch.storage.log import Entry, Store
 from skywatch.storage.log.hedging import first_answer
 
 READ_TICKS: Final = 128
@@ -19,6 +19,15 @@ READ_BYTES, OPERATOR_BYTES = 4 << 20, 1 << 20
 _PROBE_S: Final = HOLD_S + 0.1
 _LOG_AFTER_PROBES: Final = 5  # by then a standby would have taken over and answered
 _ANSWER_S: Final = 4.0  # then all that is outstanding is given up, and asked again
+_PAUSE_S: Final = 10.0
+
+
+class _Paused(NamedTuple):
+    """A read that the next excerpt may go on with. A new one would seek, and fetch ahead, again."""
+
+    entries: AsyncGenerator[Entry, None]  # which the event loop closes once it is dropped
+    last: int
+    expiry: asyncio.TimerHandle
 
 
 class ShardReader:
@@ -27,6 +36,7 @@ class ShardReader:
         self._store, self._log = store, log
         self._machine = machine  # to ask through: the writer's, once it has answered
         self._only_in_log = 0  # entries up to this one exist, and no writer has offered them
+        self._paused: dict[int, _Paused] = {}  # by the last entry that each gave
 
     async def read(self, query: Query) -> Excerpt:
         """What there is now, up to a limit. Raises `Trimmed` if the next entry is gone."""
@@ -66,12 +76,18 @@ class ShardReader:
     async def _read_log(self, query: Query) -> Excerpt:
         log, last = await self._store.log(self._log), self._only_in_log
         excerpt = Excerpt(query.after if query.wants_rows else last - 1)
-        span = excerpt.last + 1, min(excerpt.last + READ_TICKS, last)
-        async with contextlib.aclosing(log.read(*span)) as entries:
-            async for entry in entries:
-                excerpt.extend(query, decode_tick(entry.data))
-                if excerpt.size > min(READ_BYTES, OPERATOR_BYTES * max(len(query.operators), 1)):
-                    break
-                await asyncio.sleep(0)  # live work gets a turn between any two
+        if paused := self._paused.pop(excerpt.last, None):
+            entries, last, expiry = paused
+            expiry.cancel()
+        else:
+            entries = log.read(excerpt.last + 1, last)
+        for _ in range(min(READ_TICKS, last - excerpt.last)):
+            excerpt.extend(query, decode_tick((await anext(entries)).data))
+            if excerpt.size > min(READ_BYTES, OPERATOR_BYTES * max(len(query.operators), 1)):
+                break
+            await asyncio.sleep(0)  # live work gets a turn between any two
         excerpt.more = not excerpt.watermark.successors
+        if excerpt.more and excerpt.last < last and excerpt.last not in self._paused:
+            expiry = asyncio.get_running_loop().call_later(_PAUSE_S, self._paused.pop, excerpt.last)
+            self._paused[excerpt.last] = _Paused(entries, last, expiry)
         return excerpt

@@ -21,7 +21,7 @@ from skywatch.live.gateway.gateway import (
 from skywatch.live.gateway.history import AlertTables, Search
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.marks import Made, Marking
-from skywatch.live.gateway.queue import Queue
+from skywatch.live.gateway.queue import QUEUED_S, Queue
 
 INCIDENT = r"/v1/incidents/{incident:[0-9a-f]{6}-[0-9]{1,10}}"
 GEOJSON = r"{geojson:(\.geojson)?}"
@@ -61,7 +61,8 @@ async def incident(request: web.Request) -> web.Response:
 async def evidence(request: web.Request) -> web.Response:
     gateway, operator, story, _ = await find(request)
     opened, began = story.opened, _began(story.opened.incident)
-    async with reading_the_past(gateway), request.app[EVIDENCE_QUEUE].turn(operator):
+    turn = request.app[EVIDENCE_QUEUE].turn(operator)
+    async with gateway.patience(QUEUED_S), turn, reading_the_past(gateway):
         return json_response(await read_evidence(gateway, operator, opened, began))
 
 

@@ -5,6 +5,9 @@ import contextlib
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 
+QUEUED_S = 120.0
+"""The longest that one may take, with its wait."""
+
 
 class Queue:
     """Operators take turns, and none runs two at once, so one alone never fills every place."""

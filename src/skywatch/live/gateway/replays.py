@@ -13,9 +13,8 @@ from skywatch.history.replay.choosing import find_all
 from skywatch.live.gateway.gateway import Gateway, json_response, read_body
 from skywatch.live.gateway.incidents import INCIDENT, find, reading_the_past
 from skywatch.live.gateway.limits import limit_rows
-from skywatch.live.gateway.queue import Queue
+from skywatch.live.gateway.queue import QUEUED_S, Queue
 
-REPLAY_S = 120.0
 AT_ONCE = 2
 MAX_WAITING = 8
 """For each operator."""
@@ -37,7 +36,7 @@ async def replay(request: web.Request) -> web.Response:
     if (queue := request.app[QUEUE]).waiting[operator] >= MAX_WAITING:
         reason = f"this operator already has {MAX_WAITING} replays waiting"
         raise web.HTTPTooManyRequests(text=reason, headers={"Retry-After": "5"})
-    async with gateway.patience(REPLAY_S), queue.turn(operator):
+    async with gateway.patience(QUEUED_S), queue.turn(operator):
         identical, output = await run_replay(str(gateway.node.config.folder), verdict_id)
     if not output:
         reason = "the replay could not run; the gateway's log says why"
