@@ -14,9 +14,11 @@ backup seals its secrets: see [credentials](../credentials.md). The UUID can no 
 matters, since [an owner has a key](../probation.md). Two earlier leaks were [tokens in logs](token-in-gateway-log.md) and
 [UUIDs copied with a model](model-folder-copied-whole.md).
 
-**Open.** A backup still gives away receivers' sites. They are in the registry, in every model, and in the receptions'
-arrival times, so only encrypting all of it would do. That is untried: each run checks and mends what the backup holds, so the
-machine would need the key, and a lost key would lose everything. Whoever overhears a plain Beast feeder can still feed as it.
+**Encrypting all of a backup.** Sites are in the registry, in every model, and in the receptions' arrival times, so nothing less hides them. `backup --encrypt` now does that, each entry and file by itself,
+so a run still copies only what is new, and mends only what is damaged. A public key would not do, since each run reads the backup. A wrong key makes everything look damaged, so it is refused before anything is mended.
+
+**Open.** It is not the default. Two promises forbid that: later runs need no key, and with the key lost `--without-secrets` restores all else. Those who copy only the backup's folder off the machine would lose all their data with it.
+So a default backup still gives away sites. Any member's folder controls the cluster. Whoever overhears a plain Beast feeder can still feed as it.
 The default storage server is still a third party's build.
 
-**Test.** `test_a_backup_does_not_give_away_a_site` in tests/history/archive/test_sealing.py. It is expected to fail.
+**Test.** tests/history/archive/test_encrypted_backups.py. `test_a_backup_gives_away_no_site_by_default` in test_sealing.py is expected to fail.

@@ -86,7 +86,14 @@ def test_an_outage_a_lost_machine_and_a_restore_lose_no_reception(store, tmp_pat
             store.start()
             wait_until(lambda: stored(old) >= waiting, 120)
         time.sleep(3)  # what was sent last is recorded within a second
-        old.run("backup", "--out", "s3://skywatch/backups", "--key", tmp_path / "backup.key")
+        old.run(
+            "backup",
+            "--encrypt",
+            "--out",
+            "s3://skywatch/backups",
+            "--key",
+            tmp_path / "backup.key",
+        )
         assert SECRET not in old.log_text()
     shutil.rmtree(old.folder)
 

@@ -33,13 +33,24 @@ from skywatch.history.backups.places import Backup, updating
     type=click.Path(dir_okay=False, path_type=Path),
     help="Where to write the key that opens its secrets, once it has any. By default OUT.key.",
 )
+@click.option(
+    "--encrypt",
+    is_flag=True,  # off, since a lost key then loses all: see journal/bugs/secrets-spread.md
+    help="Encrypt all of a new backup. Every later run, and any restore, then needs the key.",
+)
 def command(
-    config: Config, out: str, endpoint: str | None, region: str, recheck: bool, key: Path | None
+    config: Config,
+    out: str,
+    endpoint: str | None,
+    region: str,
+    recheck: bool,
+    key: Path | None,
+    encrypt: bool,
 ) -> None:
     """Copy all of a running cluster's data. An earlier backup is brought up to date."""
     place = store_at(out, endpoint, region) if is_url(out) else FOLDER(out)
     with updating(place, config.folder, recheck) as found:
-        backup = found._replace(named_key=key)
+        backup = found._replace(named_key=key, encrypt=encrypt)
         asyncio.run(back_up(config, backup))
         if advice := _about_key(backup):
             click.echo(advice, err=True)
@@ -49,6 +60,8 @@ def command(
 def _about_key(backup: Backup) -> str | None:
     with SavedLogs.reading(backup.home) as saved:
         sealed_to, file = saved.public_key(), backup.key_file
+        if saved.is_encrypted():
+            return f"None of it can be read without {file}. Keep a copy apart from the machines."
     if not (sealed_to and file and (backup.named_key or file.exists())):
         return None
     if is_key(file, sealed_to):

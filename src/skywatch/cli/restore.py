@@ -25,7 +25,7 @@ from skywatch.history.backups.taking import take
     help="Put the archive straight in the cluster's durable object store, and not in OUT.",
 )
 @click.option(
-    "--key", type=EXISTING_FILE, help="Opens the backup's secrets. By default BACKUP.key."
+    "--key", type=EXISTING_FILE, help="Opens the backup, or its secrets. By default BACKUP.key."
 )
 @click.option(
     "--without-secrets",
@@ -50,12 +50,13 @@ def command(
     folders.require_empty(out)
     plan.check_machines(machines)
     out.parent.mkdir(parents=True, exist_ok=True)
-    with opened(place, out.parent) as backup:
+    with opened(place, out.parent) as found:
+        backup = found._replace(named_key=key)
         if backup.bucket and not any(backup.folder.iterdir()):
             raise InputError(f"there is no finished backup in {source}")
-        key_file = backup._replace(named_key=key).key_file
+        key_file = backup.key_file
         rewrite = sealing.without_secrets if without_secrets else sealing.opening(key_file)
-        old = restore.registry_in(backup.folder, rewrite)
+        old = restore.registry_in(backup.folder, rewrite, key_file)
         assert old.layout
         layout = plan.plan_successor(old.layout, machines or folders.local_machines())
         store, bucket = old.settings.object_store, None

@@ -27,11 +27,11 @@ def backup(tmp_path):
     return tmp_path / "backup"
 
 
-async def back_up(rig, folder):
+async def back_up(rig, folder, **how):
     registry = await rig.store.ledger("registry")
     if not await registry.last():
         await registry.append(pack(FORMAT, Change(dict(enumerate(rig.registry.receivers)))))
-    await copy_cluster(rig.config, rig.store, Backup(folder))
+    await copy_cluster(rig.config, rig.store, Backup(folder, **how))
 
 
 def segments_in(folder):

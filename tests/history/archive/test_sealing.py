@@ -93,7 +93,7 @@ def test_the_command_says_that_a_key_opens_the_backup_only_if_it_does(
     (tmp_path / "notes.txt").write_text("no key")
     monkeypatch.setattr(backup_command, "back_up", mock.AsyncMock())  # it is up to date
     config, out = mock.Mock(folder=tmp_path), str(tmp_path / "backup")
-    backup_command.command.callback(config, out, None, "", False, tmp_path / key)
+    backup_command.command.callback(config, out, None, "", False, tmp_path / key, False)
     assert words in capsys.readouterr().err
 
 
@@ -113,6 +113,6 @@ def test_a_key_that_cannot_be_written_is_refused_with_the_cure(run, tmp_path, mo
 
 
 @pytest.mark.xfail(reason="secrets-spread", strict=True)
-def test_a_backup_does_not_give_away_a_site(run, tmp_path):
+def test_a_backup_gives_away_no_site_by_default(run, tmp_path):
     run(lambda rig: back_up(rig, tmp_path / "backup"))
     assert not registry_in(tmp_path / "backup").receivers

@@ -14,11 +14,13 @@ from typing import Any, Final, Self
 from skywatch.base.errors import FormatError, InputError
 from skywatch.base.packing import unpack
 from skywatch.base.private import sync
+from skywatch.cluster.backups.cipher import Cipher
 from skywatch.cluster.logs import REGISTRY
 from skywatch.cluster.registry import FORMAT as REGISTRY_FORMAT
 from skywatch.cluster.registry import Change, Registry
 
 FORMAT: Final = "backup/1"
+ENCRYPTED_FORMAT: Final = "encrypted-backup/1"
 LOGS_FILE: Final = "logs.sqlite"
 ARCHIVE_FOLDER: Final = "archive"
 
@@ -36,6 +38,7 @@ _SCHEMA: Final = """
 class SavedLogs:
     def __init__(self, database: sqlite3.Connection, path: Path) -> None:
         self._database, self._path = database, path
+        self.cipher: Cipher | None = None  # without it, entries are read and added as they lie
 
     @classmethod
     @contextlib.contextmanager
@@ -50,14 +53,17 @@ class SavedLogs:
 
     @classmethod
     @contextlib.contextmanager
-    def writing(cls, folder: Path, cluster_id: str) -> Iterator[Self]:
-        """One transaction, so a backup that fails leaves the one before it whole."""
+    def writing(cls, folder: Path, cluster_id: str, form: str = FORMAT) -> Iterator[Self]:
+        """One transaction, so a backup that fails leaves the one before it whole.
+
+        One that exists keeps its format.
+        """
         _create(folder)
         with cls._opened(folder) as saved, saved._database as database:
             database.executescript(_SCHEMA)
             database.execute("BEGIN IMMEDIATE")
             if saved.cluster_id() is None:
-                database.execute("INSERT INTO about VALUES (?, ?)", (FORMAT, cluster_id))
+                database.execute("INSERT INTO about VALUES (?, ?)", (form, cluster_id))
             if saved.cluster_id() != cluster_id:
                 raise InputError(f"{folder} holds the backup of another cluster")
             saved._check_structure()
@@ -83,9 +89,9 @@ class SavedLogs:
             old._database.text_factory = lambda text: text.decode(errors="replace")
             old._database.execute("PRAGMA writable_schema = ON")  # so a file may be cut short
             about = [*old._readable("format, cluster_id", "about")]
-            if not (about and about[0][0] == FORMAT):
+            if not (about and about[0][0] in (FORMAT, ENCRYPTED_FORMAT)):
                 return False
-            with cls.writing(target, about[0][1]) as new:
+            with cls.writing(target, about[0][1], about[0][0]) as new:
                 keys = [*old._readable("CAST(public_key AS BLOB)", "sealed_to")]
                 new._database.executemany("INSERT INTO sealed_to VALUES (?)", keys)
                 ledgers = dict(old._readable("name, is_ledger", "logs"))
@@ -105,6 +111,15 @@ class SavedLogs:
         except (sqlite3.Error, UnicodeDecodeError) as error:  # SQLite's message may quote damage
             raise FormatError(f"{path}: {error}") from error
 
+    def is_encrypted(self) -> bool:
+        return (ENCRYPTED_FORMAT,) in self._database.execute("SELECT format FROM about").fetchall()
+
+    def unlock(self, cipher: Cipher) -> bool:
+        """False if it has entries, and this opens none."""
+        self.cipher = cipher
+        names = self._database.execute("SELECT log, number FROM entries").fetchall()
+        return not names or any(self.sound(*name) is not None for name in names)
+
     def logs(self) -> dict[str, bool]:
         """Whether each is a ledger."""
         return dict(self._database.execute("SELECT name, is_ledger FROM logs"))
@@ -123,7 +138,8 @@ class SavedLogs:
         return data
 
     def sound(self, log: str, number: int) -> bytes | None:
-        return self._sound_where("log = ? AND number = ?", log, number)
+        data = self._sound_where("log = ? AND number = ?", log, number)
+        return self.cipher.decrypt(f"{log}/{number}", data or b"") if self.cipher else data
 
     def first_unsound(self, log: str, first: int) -> int:
         """The first entry from there on that is missing or damaged."""
@@ -160,10 +176,15 @@ class SavedLogs:
                 self.get(log, number)
 
     def copy_to(self, folder: Path, rewrite: Callable[[bytes], bytes] = bytes) -> None:
+        """The copy is not encrypted."""
         _create(folder)
         with self._opened(folder) as copy:
             self._database.backup(copy._database)
             with copy._database:
+                for log, span in self.spans().items() if self.cipher else ():
+                    for number in span:
+                        copy.add(log, number, self.get(log, number))
+                copy._database.execute("UPDATE about SET format = ?", (FORMAT,))
                 copy.rewrite_registry(rewrite)
         sync(folder, folder.parent)
 
@@ -174,6 +195,7 @@ class SavedLogs:
         self._database.execute("DELETE FROM entries WHERE log = ? AND number < ?", (log, first))
 
     def add(self, log: str, number: int, data: bytes) -> None:
+        data = self.cipher.encrypt(f"{log}/{number}", data) if self.cipher else data
         row = log, number, zlib.crc32(data), data
         self._database.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)", row)
 
@@ -205,7 +227,7 @@ class SavedLogs:
 
     def cluster_id(self) -> str | None:
         row = self._database.execute("SELECT format, cluster_id FROM about").fetchone()
-        if row and row[0] != FORMAT:
+        if row and row[0] not in (FORMAT, ENCRYPTED_FORMAT):
             raise FormatError(f"{self._path}: expected format {FORMAT}, found {row[0]}")
         return str(row[1]) if row else None
 

@@ -22,7 +22,7 @@ from skywatch.cluster.access import StoredRegistry, administrator
 from skywatch.cluster.audit import ledger as audit
 from skywatch.cluster.audit.changes import records_of
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
-from skywatch.cluster.backups.sealing import Rewrite
+from skywatch.cluster.backups.sealing import Rewrite, unlock
 from skywatch.cluster.config import Config, Layout, Role
 from skywatch.cluster.ownership import confirm_data
 from skywatch.cluster.registry import FORMAT, Author, Change, Registry
@@ -34,8 +34,9 @@ _DAY_MS: Final = 86_400_000
 _log = structlog.get_logger()
 
 
-def registry_in(backup: Path, rewrite: Rewrite = bytes) -> Registry:
+def registry_in(backup: Path, rewrite: Rewrite = bytes, key_file: Path | None = None) -> Registry:
     with SavedLogs.reading(backup) as saved:
+        unlock(saved, key_file)
         return saved.registry(rewrite)
 
 

@@ -1,6 +1,7 @@
 """Keeps the registry's secrets from whoever reads a backup: webhooks', and the object store's.
 
 They are encrypted to a public key that the backup holds. So only a restore needs the private one.
+A backup that is encrypted whole needs it for every run, since each reads what is there.
 """
 
 import base64
@@ -19,6 +20,7 @@ from skywatch.base.errors import FormatError, InputError
 from skywatch.base.locks import locked
 from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
+from skywatch.cluster.backups.cipher import Cipher
 from skywatch.cluster.backups.folder import SavedLogs
 from skywatch.cluster.logs import REGISTRY
 from skywatch.cluster.registry import FORMAT, Change, Operator, Webhook
@@ -74,6 +76,18 @@ def opening(key_file: Path | None) -> Rewrite:
             raise InputError(f"{key_file} is not the key of this backup") from None
 
     return functools.partial(_with_each_secret, unseal)
+
+
+def unlock(saved: SavedLogs, key_file: Path | None) -> None:
+    """If it is encrypted whole. A new one's key is made now, unless that file has one."""
+    if not saved.is_encrypted():
+        return
+    if not saved.logs() and not saved.public_keys():
+        saved.set_public_key(_first_key(key_file))
+    if key_file is None or not key_file.exists():
+        raise InputError("the backup is encrypted: give --key, the file that its first run wrote")
+    if not saved.unlock(Cipher(_read_key(key_file).private_bytes_raw())):
+        raise InputError(f"{key_file} is not the key of this backup")
 
 
 def is_key(key_file: Path, public_key: bytes) -> bool:

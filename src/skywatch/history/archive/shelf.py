@@ -1,18 +1,29 @@
-"""Either place that keeps segments: a folder, or an object store."""
+"""What keeps segments: a folder, an object store, or a backup in either."""
 
 from collections.abc import Callable
-from typing import TypeAlias
+from typing import Protocol
 
 from skywatch.base.errors import FormatError
-from skywatch.history.archive.bucket import Bucket, Upload
-from skywatch.history.archive.folder import Draft, Folder
-from skywatch.history.archive.manifest import Manifest, encode_manifest
-
-Shelf: TypeAlias = Folder | Bucket
+from skywatch.history.archive.catalogue import Segment
+from skywatch.history.archive.manifest import File, Manifest, encode_manifest
 
 
-def draft_on(shelf: Shelf, name: str) -> Draft | Upload:
-    return shelf.draft(name)
+class Arrival(Protocol):
+    """One segment on its way to a shelf."""
+
+    def has_staged(self, file: File, /) -> bool: ...
+    def stage(self, contents: dict[str, bytes]) -> None: ...
+    def finish(self, manifest: bytes) -> None: ...
+    def abandon(self) -> None: ...
+
+
+class Shelf(Protocol):
+    def name_of(self, segment: Segment) -> str: ...
+    def has_finished(self, name: str) -> bool: ...
+    def sound_bytes(self, name: str) -> int | None: ...
+    def manifest(self, name: str) -> Manifest | None: ...
+    def read(self, name: str, file: str) -> bytes: ...
+    def draft(self, name: str) -> Arrival: ...
 
 
 def put(shelf: Shelf, name: str, manifest: Manifest, read: Callable[[str], bytes]) -> None:

@@ -30,7 +30,7 @@ from skywatch.history.archive.manifest import (
 from skywatch.history.archive.placement import holders
 from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.s3 import StoreError
-from skywatch.history.archive.shelf import Shelf, draft_on
+from skywatch.history.archive.shelf import Shelf
 from skywatch.history.archive.transfer import MOST_CHUNKS, Remote
 from skywatch.storage.log import Bus, Store
 
@@ -157,7 +157,7 @@ class Sources:
 
             if whole and manifest.thinned:
                 raise Unavailable(segment.name)
-            draft = await thread(draft_on, shelf, shelf.name_of(segment))
+            draft = await thread(shelf.draft, shelf.name_of(segment))
             try:
                 await _all(map(stage, manifest.files))
                 await thread(draft.finish, encode_manifest(manifest))

@@ -9,17 +9,18 @@ import asyncio
 import contextlib
 from typing import Final
 
-from skywatch.base.errors import SkywatchError
+from skywatch.base.errors import InputError, SkywatchError
 from skywatch.cluster import logs
 from skywatch.cluster.access import majority_answers
-from skywatch.cluster.backups.folder import SavedLogs
-from skywatch.cluster.backups.sealing import Rewrite, blanked, sealing
+from skywatch.cluster.backups.folder import ENCRYPTED_FORMAT, FORMAT, SavedLogs
+from skywatch.cluster.backups.sealing import Rewrite, blanked, sealing, unlock
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import reading
 from skywatch.history.archive.shelf import Shelf
 from skywatch.history.archive.sources import Sources, Unavailable
 from skywatch.history.archive.tables.entries import Row
+from skywatch.history.backups.encrypted import require_plain
 from skywatch.history.backups.listing import Listed, listed_in
 from skywatch.history.backups.places import Backup
 from skywatch.history.backups.putting_back import put_back
@@ -37,7 +38,11 @@ async def copy_cluster(
     config: Config, store: Store, backup: Backup, registry: Registry | None = None
 ) -> None:
     """Only what the backup lacks, or holds damaged, is copied."""
-    with SavedLogs.writing(backup.folder, config.layout.cluster_id) as saved:
+    form = ENCRYPTED_FORMAT if backup.encrypt else FORMAT
+    with SavedLogs.writing(backup.folder, config.layout.cluster_id, form) as saved:
+        if backup.encrypt and not saved.is_encrypted():
+            raise InputError("that backup was begun without --encrypt: back up to a new place")
+        unlock(saved, backup.key_file)
         earlier, seal = saved.spans(), sealing(saved, backup.key_file)
         for _ in range(ROUNDS):
             with contextlib.suppress(Trimmed):
@@ -47,7 +52,7 @@ async def copy_cluster(
             raise SkywatchError("the logs are trimmed faster than they can be copied")
         saved.rewrite_registry(seal)  # an earlier release left them open
         sources = Sources.of_cluster(config, store, registry)
-        archive = backup.archive(config.layout.cluster_id)
+        archive = backup.archive(config.layout.cluster_id, saved.cipher)
         for listed in listed_in(saved):
             await _copy_segment(sources, archive, listed, spans, backup.recheck)
             await asyncio.to_thread(_keep_what_was_held, saved, earlier, archive, listed)
@@ -106,6 +111,7 @@ async def _copy_segment(
 ) -> None:
     name = archive.name_of(listed.segment)
     manifest = await asyncio.to_thread(archive.manifest, name)
+    require_plain(name, manifest)
     is_stray = manifest and not manifest.fits(listed.segment.ends)  # from an interrupted run
     is_there = manifest and not is_stray
     if is_there and not (recheck and await asyncio.to_thread(archive.sound_bytes, name) is None):

@@ -18,12 +18,14 @@ from typing import Final, NamedTuple
 from skywatch.base.errors import FormatError, InputError, SkywatchError
 from skywatch.base.locks import locked
 from skywatch.base.private import sync
+from skywatch.cluster.backups.cipher import Cipher
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, LOGS_FILE, SavedLogs
 from skywatch.cluster.registry import ObjectStore
 from skywatch.history.archive.bucket import Bucket, Upload
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.manifest import File, Manifest, Part, encode_manifest
 from skywatch.history.archive.shelf import Shelf
+from skywatch.history.backups.encrypted import EncryptedShelf
 
 _ROOT, _LOGS = "backup", "logs"
 _PIECE_BYTES: Final = 32 << 20
@@ -37,6 +39,7 @@ class Backup(NamedTuple):
     named_key: Path | None = None
     save: Callable[[], None] = lambda: None  # puts the logs in their place, if they are a copy
     original: Path | None = None  # the backup's own folder, while a copy of its logs is mended
+    encrypt: bool = False  # one that is encrypted stays so without this
 
     @property
     def home(self) -> Path:
@@ -52,8 +55,10 @@ class Backup(NamedTuple):
             )
         return self.named_key or beside
 
-    def archive(self, cluster_id: str) -> Shelf:
-        return self.bucket.within(cluster_id) if self.bucket else Folder(self.home / ARCHIVE_FOLDER)
+    def archive(self, cluster_id: str, cipher: Cipher | None = None) -> Shelf:
+        folder = Folder(self.home / ARCHIVE_FOLDER)
+        shelf = self.bucket.within(cluster_id) if self.bucket else folder
+        return EncryptedShelf(shelf, cipher) if cipher else shelf
 
 
 @contextlib.contextmanager

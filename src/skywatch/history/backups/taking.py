@@ -5,7 +5,7 @@ from pathlib import Path
 
 from skywatch.base.errors import FormatError
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
-from skywatch.cluster.backups.sealing import Rewrite, opening
+from skywatch.cluster.backups.sealing import Rewrite, opening, unlock
 from skywatch.history.archive.bucket import Bucket
 from skywatch.history.archive.catalogue import Segment
 from skywatch.history.archive.folder import Folder
@@ -21,8 +21,9 @@ def take(
     """Refuses a damaged backup before it writes anything. The archive goes to any `bucket`."""
     archive = bucket or Folder(target / ARCHIVE_FOLDER)
     with SavedLogs.reading(backup.folder) as saved:
+        unlock(saved, backup.key_file)
         saved.check()
-        source = backup.archive(saved.cluster_id() or "")
+        source = backup.archive(saved.cluster_id() or "", saved.cipher)
         manifests = _manifests(saved, source)
         saved.copy_to(target, rewrite or opening(backup.key_file))
         for segment, manifest in manifests:

@@ -1,0 +1,95 @@
+"""A backup that is encrypted whole shows nothing without its key, and loses nothing with it."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from skywatch.base.errors import FormatError, InputError
+from skywatch.cluster.backups.folder import LOGS_FILE, SavedLogs
+from skywatch.history.backups.places import Backup
+from skywatch.history.backups.taking import take
+from tests.history.archive.test_backing_up import back_up, flip_a_bit
+from tests.history.archive.test_sealing import add_webhook
+
+
+def files_in(folder):
+    return {p.relative_to(folder): p.read_bytes() for p in folder.rglob("*") if p.is_file()}
+
+
+def contents_of(folder):
+    with SavedLogs.reading(folder) as saved:
+        entries = {(log, n): saved.get(log, n) for log, span in saved.spans().items() for n in span}
+    return entries | files_in(folder / "archive")
+
+
+def test_it_restores_as_a_plain_one_does_and_holds_none_of_that_in_clear(run, tmp_path):
+    async def story(rig):
+        await asyncio.sleep(100)
+        await back_up(rig, tmp_path / "backup", encrypt=True)
+        await add_webhook(rig)
+        await asyncio.sleep(100)
+        await back_up(rig, tmp_path / "plain")
+        await back_up(rig, tmp_path / "backup")
+
+    run(story)
+    for name in "backup", "plain":
+        take(Backup(tmp_path / name), tmp_path / f"from-{name}")
+    restored = contents_of(tmp_path / "from-backup")
+    assert restored.items() >= contents_of(tmp_path / "from-plain").items()
+    assert any("receptions-" in path.name for path in files_in(tmp_path / "from-backup"))
+    stored = b"".join(files_in(tmp_path / "backup").values())
+    samples = [data[len(data) // 2 :][:150] for data in restored.values() if len(data) > 16]
+    assert not [sample for sample in samples if sample in stored]
+
+
+def test_no_other_key_reads_it_or_writes_over_it(run, tmp_path):
+    backup = tmp_path / "backup"
+
+    async def story(rig):
+        await asyncio.sleep(100)
+        await back_up(rig, backup, encrypt=True)
+        await back_up(rig, tmp_path / "other", encrypt=True)
+        before = files_in(backup)
+        for key, words in ("other.key", "not the key"), ("lost.key", "give --key"):
+            with pytest.raises(InputError, match=words):
+                await back_up(rig, backup, named_key=tmp_path / key)
+            with pytest.raises(InputError, match=words):
+                take(Backup(backup, named_key=tmp_path / key), tmp_path / "new")
+        assert files_in(backup) == before
+        before = files_in(backup / "archive")
+        (backup / LOGS_FILE).unlink()
+        for encrypt in False, True:
+            with pytest.raises(InputError, match="is encrypted"):
+                await back_up(rig, backup, named_key=tmp_path / "other.key", encrypt=encrypt)
+        await back_up(rig, backup, encrypt=True)
+        assert files_in(backup / "archive").items() >= before.items()
+
+    run(story)
+
+
+def test_damage_is_refused_and_then_mended(run, tmp_path):
+    backup = tmp_path / "backup"
+
+    async def story(rig):
+        await asyncio.sleep(200)
+        await back_up(rig, backup, encrypt=True)
+        flip_a_bit(backup)
+        with pytest.raises(FormatError, match="damaged"):
+            take(Backup(backup), tmp_path / "new")
+        assert SavedLogs.salvage(backup, tmp_path / "salvaged")
+        shutil.move(tmp_path / "salvaged" / LOGS_FILE, backup / LOGS_FILE)
+        await back_up(rig, backup)
+
+    run(story)
+    take(Backup(backup), tmp_path / "new")
+    assert contents_of(tmp_path / "new")["registry", 1] not in (backup / LOGS_FILE).read_bytes()
+
+
+def test_a_plain_backup_is_not_passed_off_as_encrypted(run, tmp_path):
+    async def story(rig):
+        await back_up(rig, tmp_path / "backup")
+        with pytest.raises(InputError, match="new place"):
+            await back_up(rig, tmp_path / "backup", encrypt=True)
+
+    run(story)
