@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import json
 import random
@@ -32,7 +33,6 @@ class Habit(StrEnum):
 class Listener(NamedTuple):
     operator: str
     habit: Habit
-    token: str
 
     @property
     def name(self):
@@ -47,11 +47,12 @@ def run_operators(listeners, folder, urls, authority, together, finish):
     """Listen until every verdict up to the time in `finish` has come, once that is set."""
 
     async def main():
-        context = ssl.create_default_context(cafile=authority)
         timeout = aiohttp.ClientTimeout(sock_connect=1.0, sock_read=SILENCE_S)
-        connector = aiohttp.TCPConnector(ssl=context, limit=0, force_close=True)
+        connector = aiohttp.TCPConnector(limit=0, force_close=True)
         async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
-            clients = [_Client(folder, each, urls, session, finish) for each in listeners]
+            clients = [
+                _Client(folder, each, urls, authority, session, finish) for each in listeners
+            ]
             running = asyncio.gather(*(client.run() for client in clients))
             await asyncio.gather(*(client.begun.wait() for client in clients))
             for _ in range(2):
@@ -61,12 +62,16 @@ def run_operators(listeners, folder, urls, authority, together, finish):
     asyncio.run(main())
 
 
+@functools.cache
+def _trusting(authorities):
+    return ssl.create_default_context(cadata=authorities)
+
+
 class _Client:
-    def __init__(self, folder, listener, urls, session, finish):
+    def __init__(self, folder, listener, urls, authority, session, finish):
         self._folder, self._listener, self._urls = folder, listener, urls
-        self._session, self._finish = session, finish
+        self._authority, self._session, self._finish = authority, session, finish
         self._rng = random.Random(listener.name)
-        self._headers = {"Authorization": f"Bearer {listener.token}"}
         self._files, self._count, self._through = {}, itertools.count(), 0.0
         self.begun = asyncio.Event()
 
@@ -126,10 +131,16 @@ class _Client:
         for url in self._gateways():
             with contextlib.suppress(*_BROKEN):
                 path, body = f"{url}/v1/alerts/ack", {"seq": seq}
-                async with self._session.post(path, json=body, headers=self._headers) as response:
+                async with self._session.post(path, json=body, **self._access({})) as response:
                     if await self._accepted(response):
                         return
             await asyncio.sleep(0.2)
+
+    def _access(self, headers):
+        """With the credentials as they are now."""
+        token = json.loads((self._folder / "tokens.json").read_text())[self._listener.operator]
+        tls = _trusting(self._authority and self._authority.read_text())
+        return {"headers": headers | {"Authorization": f"Bearer {token}"}, "ssl": tls}
 
     def _gateways(self):
         """Each in turn, for ever."""
@@ -145,7 +156,7 @@ class _Client:
         restless = self._listener.habit is Habit.RESTLESS
         leave = time.time() + (self._rng.uniform(0.5, 6) if restless else 1e9)
         with self._visiting(url) as visit, contextlib.suppress(*_BROKEN):
-            async with self._session.get(url, headers=self._headers | resume) as response:
+            async with self._session.get(url, **self._access(resume)) as response:
                 if await self._accepted(response):
                     async for fields in self._timed(url, _server_sent(response.content)):
                         visit["heard"] = time.time()

@@ -18,6 +18,7 @@
 | `resumed.jsonl`        | how soon alert streams that began at an old cursor were served  |
 | `tokens.json`          | each operator's token                                           |
 | `hooked.json`          | the operators that have a webhook                               |
+| `hooks.json`           | the address and the secret of each                              |
 | `posts.jsonl`          | each request to one                                             |
 | `memory.jsonl`         | the size of each local node, once a second                      |
 | `export-*.parquet`     | what `skywatch export receptions` gave at the end               |

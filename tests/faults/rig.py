@@ -37,6 +37,7 @@ from skywatch.testbed.simulator.scenario import (
 )
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.faults.catalogue import FAULTS
+from tests.faults.credentials import ROTATION, rotate
 from tests.faults.datacenters import (
     DATACENTER_FAULTS,
     SPREAD_ROLLING,
@@ -73,7 +74,7 @@ from tests.faults.webhooks import endpoints
 from tests.support.cluster import SKYWATCH, Cluster, uuid_of
 
 ALL_FAULTS = FAULTS | FLEET_FAULTS | NETWORK_FAULTS | DATACENTER_FAULTS | UPGRADES
-ALL_FAULTS |= {ROLLING: roll_to_next, FROM_RELEASE: roll_from_release}
+ALL_FAULTS |= {ROLLING: roll_to_next, FROM_RELEASE: roll_from_release, ROTATION: rotate}
 _RELEASES = RELEASES | {FROM_RELEASE: LAST_RELEASE}
 QUIET_S = 15
 """For the clocks to be learned, before the first spoof or fault."""
@@ -188,7 +189,7 @@ def _cluster_for(faults, geography, *paths):
         return ReleasedCluster.up(*paths, "--no-restart")
     if NETWORK_FAULTS.keys() & faults:
         return RoutedFleet.up(*paths)
-    if FLEET_FAULTS.keys() & faults:
+    if FLEET_FAULTS.keys() & faults or ROTATION in faults:
         return Fleet.up(*paths)
     return Cluster.up(*paths, "--no-restart")
 
@@ -197,10 +198,7 @@ def _cluster_for(faults, geography, *paths):
 def load(folder, scenario, cluster, crowd, webhook_port=0):
     """The sky runs from the start of the block to its end. With no `crowd`, `feed` supplies it."""
     status, authority = cluster.status(), authority_of(cluster.folder)
-    listeners = _listeners(scenario, cluster)
-    (folder / "tokens.json").write_text(
-        json.dumps({each.operator: each.token for each in listeners})
-    )
+    listeners = _listeners(folder, scenario, cluster)
     parts, spawn = math.ceil(scenario.receivers / _RECEIVERS_PER_PROCESS), _spawning()
     feeding = parts if crowd else 0
     together = spawn.Barrier(parts + feeding + 1, timeout=600)
@@ -244,14 +242,15 @@ def _process(target, *arguments):
     assert process.exitcode == 0, f"{target.__name__} failed"
 
 
-def _listeners(scenario, cluster):
+def _listeners(folder, scenario, cluster):
     operators = [f"op{number + 1}" for number in range(scenario.operators)] + ["rest"]
 
     with ThreadPoolExecutor(4) as threads:
         tokens = dict(zip(operators, threads.map(cluster.token, operators), strict=True))
+    (folder / "tokens.json").write_text(json.dumps(tokens))
     middle = operators[scenario.operators // 2 :]  # where the jamming is
     habits = {Habit.STEADY: operators, Habit.RESTLESS: middle[:4], Habit.LATECOMER: middle[:1]}
-    return [Listener(each, habit, tokens[each]) for habit in Habit for each in habits[habit]]
+    return [Listener(each, habit) for habit in Habit for each in habits[habit]]
 
 
 @contextlib.contextmanager

@@ -16,7 +16,7 @@ from tests.faults.record import append
 @contextlib.contextmanager
 def endpoints(folder, operators, cluster, api, port):
     """Listens on the address from which this machine reaches `api`."""
-    secrets = {}
+    saved = folder / "hooks.json"
 
     class Endpoint(BaseHTTPRequestHandler):
         def do_POST(self):
@@ -24,7 +24,8 @@ def endpoints(folder, operators, cluster, api, port):
             if len(body := self.rfile.read(size)) < size:  # the sender has died
                 return
             post = {"operator": operator, "id": self.headers["webhook-id"], "received": time.time()}
-            post["signed"] = _is_signed(secrets[operator], body, dict(self.headers))
+            secret = json.loads(saved.read_text())[operator]["secret"]
+            post["signed"] = _is_signed(secret, body, dict(self.headers))
             if (event := json.loads(body))["type"].startswith("incident."):
                 append(folder / "posts.jsonl", post | {"alert": event["data"]})
             self.send_response_only(204)
@@ -34,9 +35,10 @@ def endpoints(folder, operators, cluster, api, port):
     (folder / "hooked.json").write_text(json.dumps([{"operator": each} for each in operators]))
     with ThreadingHTTPServer((_own_address(urlsplit(api)), port), Endpoint) as server:
         host, port = server.server_address
-        for operator in operators:
-            hook = operator, f"http://{host}:{port}/{operator}"
-            secrets[operator] = cluster.run("webhooks", "add", *hook).stdout.strip()
+        hooks = {operator: {"url": f"http://{host}:{port}/{operator}"} for operator in operators}
+        for operator, hook in hooks.items():
+            hook["secret"] = cluster.run("webhooks", "add", operator, hook["url"]).stdout.strip()
+        saved.write_text(json.dumps(hooks))
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield
         server.shutdown()
