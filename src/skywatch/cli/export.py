@@ -16,7 +16,7 @@ from skywatch.cli._paths import FILE
 from skywatch.cli._progress import progress_bar
 from skywatch.cli._selecting import Wanted, selecting
 from skywatch.cluster.access import majority_answers
-from skywatch.cluster.config import Config
+from skywatch.cluster.config import Config, Layout
 from skywatch.cluster.logs import ALERTS
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import reading
@@ -191,6 +191,7 @@ async def _gather(
     config: Config, out: Path, wanted: Wanted, all_frames: bool, stack: contextlib.ExitStack
 ) -> tuple[Recording, list[str]]:
     async with _stored(config, wanted, None) as (history, extent, selection, registry):
+        _tell_of_lost_machines(registry.layout or config.layout)
         if selection.areas:
             inside = await export.spells_in(history, extent, selection)
             selection = Selection(selection.period, (*selection.spells, inside))
@@ -204,6 +205,14 @@ async def _gather(
             advance = partial(bar.advance, task)
             await export.gather(history, extent, selection, recording, all_frames, advance)
         return recording, ids
+
+
+def _tell_of_lost_machines(layout: Layout) -> None:
+    for name in filter(layout.takes_feeders, layout.lost):
+        click.echo(
+            f"{name} is lost. What it may hold is not recorded until it returns, and is left out.",
+            err=True,
+        )
 
 
 async def _copy(tables: AsyncIterator[pa.Table], schema: pa.Schema, out: Path) -> int:
