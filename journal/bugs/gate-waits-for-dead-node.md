@@ -21,8 +21,21 @@ That witness would have to learn of every commit before it is acknowledged, or a
 
 **The same wait with every node up.** If a move of a replica is interrupted twice, or once with an old disk, the furthest log can name four members while others
 name three. It then needs two more to join, and those two would be a majority by their own logs. That happened in 18 of 8,000 [modelled runs](moved-replica-lets-old-disk-in.md) with
-any number of interrupted writes and an old disk. It has not been made on real servers. Some of those states may be safe to enter, since an entry that two of four members lack
-was never acknowledged. That rule was not tried: a mistake in it loses data, where the wait loses none.
+any number of interrupted writes and an old disk. It has since been made on four real servers.
+
+| cure | outcome |
+| --- | --- |
+| Take an entry that two of four lack for never acknowledged | Unsafe, by the server's source. A leader counts by its newest members, so once it has stored a removal, two disks commit an entry from the time of four. One of them may be the old copy. |
+| Those that are behind join only to vote and follow | Kept, for when no order is safe. Their routes carry no request for votes, so only the furthest can be elected. |
+| Pass over a replica that three other logs all fail to name | Kept. Its addition was never committed, so neither was anything after it. We had thought the cure above enough, but JetStream lets no such replica stand. |
+
+| modelled runs that wait for good | before | after |
+| --- | --- | --- |
+| of those 8,000 | 18 | 0 |
+| of 24,000, where such a replica does not stand | 76 | 17 |
+| the same, with no old disk | 29 | 2 |
+
+None lost a write. In most of those that are left, the lane's leader is the old disk, and the furthest log is that of a replica that may not stand.
 
 **The way out works with lanes withheld.** Three real servers came back each ahead in one lane, and one died while another still had lanes withheld. That one waited until it was given `--trust-disk`.
 Every lane then took writes, and nothing was missing, in three runs of three. In a first try the server died while it held the only whole copy of a lane, and that lane waited for it in spite of the option.
@@ -33,5 +46,5 @@ If the two dead are a lane's majority, no removal ends, since its last writes ma
 
 **Tests.** `test_the_wait_for_a_dead_peer_saves_writes_that_the_other_two_cannot_know_of` builds both worlds. Their reports are equal, the gate waits and names the peer, and going on loses a write in one.
 `test_a_server_that_restarts_while_another_is_down_needs_no_administrator` in
-tests/storage/log/test_admission.py, and `test_every_server_gets_in_however_often_a_move_was_interrupted` in test_admission_moving.py, are expected to fail.
-test_withholding.py has the way out.
+tests/storage/log/test_admission.py, and `test_every_server_gets_in_though_the_furthest_replica_may_not_stand` in test_admission_moving.py, are expected to fail.
+test_withholding.py has the way out, and voting alone. `test_all_get_in_though_only_the_added_replica_knows_of_a_move` in test_moving.py has the real servers.

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from skywatch.storage.log.server.admission import Admission, Report
+from skywatch.storage.log.server.admission import CANDIDACY, Admission, Report
 from skywatch.storage.log.server.files import Position
 
 MACHINES = "abcde"
@@ -15,8 +15,8 @@ SEEDS = range(3000)
 class Lane:
     """An entry is its term, and the members from then on."""
 
-    def __init__(self, seed):
-        self.random = random.Random(seed)
+    def __init__(self, seed, is_eager):
+        self.random, self.is_eager = random.Random(seed), is_eager
         self.term = 1
         self.acknowledged = [(1, frozenset("abc"))] * 2
         self.logs = {machine: list(self.acknowledged) for machine in "abc"}
@@ -27,13 +27,23 @@ class Lane:
     def members(self, machine):
         return self.logs[machine][-1][1]
 
-    def elect(self, present):
+    def may_stand(self, machine):
+        """JetStream does not while its own addition is uncommitted."""
+        log = self.logs[machine]
+        added = max(
+            (at + 2 for at, (_, named) in enumerate(log) if machine not in named), default=0
+        )
+        is_settled = self.is_eager or log[:added] == self.acknowledged[:added]
+        return machine in self.members(machine) and is_settled
+
+    def elect(self, present, only_voting=()):
         """Any that Raft allows. Each candidate counts votes by its own log."""
         present = sorted(self.logs.keys() & present)
         for candidate in self.random.sample(present, len(present)):
             members = self.members(candidate)
             votes = {m for m in present if self.end(m) <= self.end(candidate)} & members
-            if candidate in members and len(votes) > len(members) // 2:
+            stands = self.may_stand(candidate) and candidate not in only_voting
+            if stands and len(votes) > len(members) // 2:
                 log = self.logs[candidate]
                 assert log[: len(self.acknowledged)] == self.acknowledged, "voted away"
                 self.term += 1
@@ -76,17 +86,17 @@ class Lane:
         done = len(self.acknowledged)
         return [log[-1][1] for log in self.logs.values() if log[:done] == self.acknowledged]
 
-    def report(self, machine, is_in, names_voters):
-        report = Report("", {}, frozenset() if is_in else None, is_in, machine)
+    def report(self, machine, withheld, names_voters):
+        report = Report("", {}, withheld, withheld is not None, machine)
         if machine not in self.logs:
             return report
         voters = {"x": self.members(machine)} if names_voters else {}
         return report._replace(positions={"x": self.end(machine)}, voters=voters, lanes={"x"})
 
 
-def crash_and_restart(seed, is_rough, names_voters=True, also_late=None):
+def crash_and_restart(seed, is_rough, names_voters=True, also_late=None, is_eager=True):
     """Whether all got in. A rough run has an old disk, and any number of interrupted writes."""
-    lane, old = Lane(seed), None
+    lane, old = Lane(seed, is_eager), None
     for left in reversed(range(lane.random.randint(1, 8))):
         if is_rough and (old is None or lane.random.random() < 0.3):
             old = copy.copy(lane.logs.get("b"))
@@ -94,20 +104,22 @@ def crash_and_restart(seed, is_rough, names_voters=True, also_late=None):
         lane.drop_if_moved(lane.random.choice(MACHINES))
     if old:
         lane.logs["b"] = old
-    gates, joined = {machine: Admission(machine) for machine in MACHINES}, set()
+    gates, joined = {machine: Admission(machine) for machine in MACHINES}, {}
     late = lane.random.choice([None, *MACHINES])
     for step in range(500):
         present = [m for m in MACHINES if m not in (late, also_late) or step > 20]
         machine = lane.random.choice(present)
         reports = dict.fromkeys(MACHINES)
-        reports |= {m: lane.report(m, m in joined, names_voters) for m in present}
+        reports |= {m: lane.report(m, joined.get(m), names_voters) for m in present}
         if machine in joined:
             lane.drop_if_moved(machine)
-        elif gates[machine].rule(reports, ["x"]).frees(frozenset("x")):
-            joined.add(machine)
-        if leader := lane.elect(m for m in sorted(joined) if lane.random.random() < 0.8):
+        if withheld := joined.get(machine, frozenset("x")):
+            kept = gates[machine].rule(reports, ["x"]).keeps(withheld)
+            joined |= {} if "x" in kept else {machine: kept}
+        heard = [m for m in sorted(joined) if lane.random.random() < 0.8]
+        if leader := lane.elect(heard, [m for m in joined if joined[m] == {CANDIDACY + "x"}]):
             lane.write(leader, lane.members(leader), joined)
-            if len(joined) == len(MACHINES):
+            if len(joined) == len(MACHINES) and not any(map(joined.get, lane.members(leader))):
                 return True
     return False
 
@@ -127,9 +139,13 @@ def test_nothing_is_lost_to_an_old_disk_while_two_servers_are_absent(also_late):
         crash_and_restart(seed, is_rough=True, also_late=also_late)
 
 
-@pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)
 def test_every_server_gets_in_however_often_a_move_was_interrupted():
     assert all(crash_and_restart(seed, is_rough=True) for seed in SEEDS)
+
+
+@pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)
+def test_every_server_gets_in_though_the_furthest_replica_may_not_stand():
+    assert all(crash_and_restart(seed, is_rough=True, is_eager=False) for seed in SEEDS)
 
 
 def test_counting_replicas_alone_would_lose_writes():

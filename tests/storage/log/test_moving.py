@@ -3,9 +3,11 @@
 import asyncio
 import shutil
 from collections import Counter
+from contextlib import suppress
 
 import pytest
 
+from skywatch.base.errors import FormatError
 from skywatch.storage.log import Store
 from skywatch.storage.log.access import SYSTEM
 from skywatch.storage.log.jetstream.connection import connection
@@ -139,6 +141,49 @@ async def test_a_lane_that_cannot_move_lets_the_others_go_first(tmp_path, monkey
                 groups = await lane_groups(store.links) or dict.fromkeys(left)
                 left = [lane for lane, group in groups.items() if not group or "d" in group.members]
             assert "d" in held and left == damaged[:1] and len({*damaged}) == 2
+
+
+@pytest.mark.cluster
+async def test_all_get_in_though_only_the_added_replica_knows_of_a_move(tmp_path):
+    """It needs three votes of four, and any two of the others could elect each other."""
+
+    def parts(root):
+        return root / f"jetstream/system/_js_/{group}", root / f"jetstream/skywatch/streams/{lane}"
+
+    def crash_amid_the_move():
+        while len(members) < 4:
+            with suppress(OSError, FormatError):
+                members.update(Disk(servers.data_dir(leader)).voters([group])[group])
+        servers.kill(leader, *others, added)
+
+    with Servers(tmp_path, "abcd") as servers:
+        await servers.healthy()
+        async with asyncio.timeout(240), Store.connect(servers.access, "a") as store:
+            await (ledger := await store.ledger("x")).append(b"saved")
+            await servers.healthy()
+            ((lane, found),) = (await lane_groups(store.links)).items()
+            (leader, *others), (added,), members = (
+                found.members,
+                {*"abcd"} - {*found.members},
+                set(),
+            )
+            (group,) = Disk(servers.data_dir(leader)).lanes().keys() - {META}
+            for machine in found.members:
+                servers.freeze(machine)
+                shutil.copytree(servers.data_dir(machine), tmp_path / "old" / machine)
+                servers.thaw(machine)
+            async with background(NatsLane(store.links, lane).move_to([leader, others[0], added])):
+                await asyncio.to_thread(crash_amid_the_move)
+            assert len(Disk(servers.data_dir(leader)).voters([group])[group]) == 4
+            shutil.copytree(servers.data_dir(leader), tmp_path / "old" / added)
+            for machine in "abcd":
+                old = parts(tmp_path / "old" / machine)
+                for part, earlier in zip(parts(servers.data_dir(machine)), old, strict=True):
+                    shutil.rmtree(part, ignore_errors=True)
+                    shutil.copytree(earlier, part)
+            servers.start(*"abcd")
+            await servers.healthy()
+            assert await ledger.append(b"more") == 2 and (await ledger.get(1)).data == b"saved"
 
 
 @pytest.mark.cluster

@@ -6,6 +6,8 @@ import psutil
 import pytest
 
 from skywatch.storage.log.jetstream.lanes import NatsLane
+from skywatch.storage.log.jetstream.placement import group_of
+from skywatch.storage.log.server.admission import CANDIDACY
 from skywatch.storage.log.server.disk import META, Disk
 from skywatch.storage.log.server.reloading import reconfigure
 from skywatch.storage.log.server.reports import survey
@@ -76,3 +78,36 @@ async def test_a_server_that_joins_its_lanes_one_by_one_hears_either_leader_in_e
             await held(lane := NatsLane(store.links, name), "c", (await lane.fence()).position)
             assert servers.times_said("c", "Route connection created") > made
         await servers.healthy()
+
+
+async def test_two_replicas_that_only_vote_elect_the_third_and_never_each_other(servers):
+    async def withheld(machine):
+        return (report := (await survey(servers.access))[machine]) and report.withheld
+
+    async def step(kept, *machines):
+        for machine in machines:
+            while await withheld(machine) != kept:
+                await free_all_but(kept, servers.access, machine, processes[machine])
+
+    async def shut_out(*machines):
+        for machine in machines:
+            reconfigure(processes[machine], lambda config: withhold(config, {group}))
+            while await withheld(machine) != {group}:
+                await asyncio.sleep(0.1)
+
+    async with asyncio.timeout(200), Store.connect(servers.access, "a") as store:
+        await (ledger := await store.ledger("x")).append(b"first")
+        await servers.healthy()
+        await lead(store.links, "x_ledger", "a")
+        (group,) = Disk(servers.data_dir("a")).lanes().keys() - {META}
+        processes = {name: psutil.Process(each.pid) for name, each in servers.processes.items()}
+        await shut_out("b", "c", "a")
+        await step({CANDIDACY + group}, "b", "c")
+        appending = asyncio.create_task(ledger.append(b"second"))
+        await asyncio.sleep(20)  # two elections
+        assert not appending.done()
+        await step(set(), "a")
+        assert await appending == 2
+        assert (await group_of(store.links, "x_ledger")).leader == "a"
+        await step(set(), "b", "c")
+        await lead(store.links, "x_ledger", "b")

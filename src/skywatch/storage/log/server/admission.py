@@ -13,9 +13,12 @@ a server that others wait for starts at once, with the groups withheld in which 
 
 A server that does not answer may have the furthest log. So a group is withheld too, unless every
 majority of its voters has a replica that has been seen. The other groups need not wait for that.
+
+Amid a move the furthest log has four members, and may need two more that could elect each other.
+Then all that are behind join only to vote and follow, and stand for election once caught up.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Mapping
 from types import MappingProxyType
 from typing import Final, NamedTuple
 
@@ -25,6 +28,9 @@ from skywatch.storage.log.server.files import Position
 
 _OPENING_ENTRIES: Final = 1
 """A group's first entry only names its leader. Its empty replicas elect none until all are in."""
+CANDIDACY: Final = "V."
+"""Before a group's name, it withholds only a server's requests for votes. An earlier release takes
+such a server to be wholly in the group, which is safe."""
 
 
 class Report(NamedTuple):
@@ -39,6 +45,9 @@ class Report(NamedTuple):
     def is_in(self, group: str) -> bool:
         return self.withheld is not None and group not in self.withheld
 
+    def only_votes_in(self, group: str) -> bool:
+        return self.is_in(group) and not self.is_in(CANDIDACY + group)
+
 
 Reports = Mapping[str, Report | None]  # by machine; None if it cannot be reached
 
@@ -48,6 +57,7 @@ class Ruling(NamedTuple):
     withheld: frozenset[str] | None  # those that it may not join yet; None if it may join none
     is_needed: bool = False  # by the groups that it may join
     unseen: frozenset[str] = frozenset()  # those that wait for a server that does not answer
+    candidacies: frozenset[str] = frozenset()  # withheld in place of their groups
 
     @property
     def may_start(self) -> bool:
@@ -58,7 +68,15 @@ class Ruling(NamedTuple):
 
     def keeps(self, groups: frozenset[str]) -> frozenset[str]:
         """Which of these stay withheld. Freeing cuts a server off, so all that can go together."""
-        return groups & self.unseen if self.frees(groups - self.unseen) else groups
+        lasting = groups & self.unseen | self.candidacies
+        return lasting if self.frees(groups - lasting) else groups
+
+
+class _Turns(NamedTuple):
+    """Of one group."""
+
+    waiting: dict[str, set[str]]  # each server that must, and those that it waits for
+    voting: set[str]  # those that may join, but not stand
 
 
 class Admission:
@@ -88,15 +106,22 @@ class Admission:
             return Ruling(silence, None)
 
         seen = holders.keys() - unseen
-        queues = {group: dict(self._queue(group, holders[group], reports)) for group in seen}
+        turns = {group: self._turns(group, holders[group], reports) for group in seen}
+        queues = {group: turn.waiting for group, turn in turns.items()}
+        own = reports[self._me]
+        voting = {group for group, turn in turns.items() if self._me in turn.voting}
+        voting |= {group for group in unseen if own and own.only_votes_in(group)}
+        candidacies = frozenset(CANDIDACY + group for group in voting)
         mine = {group: queue[self._me] for group, queue in queues.items() if self._me in queue}
         ahead = ", ".join(sorted(set().union(*mine.values())))
         is_awaited = any(queue and self._me not in queue for queue in queues.values())
+        remaining = silence if unseen else "the furthest replica to lead" if voting else None
         return Ruling(
-            f"{ahead} to catch up first" if mine else silence if unseen else None,
-            None if META in mine else frozenset({*mine, *unseen}),
-            is_needed=is_awaited or bool(absent),
+            f"{ahead} to catch up first" if mine else remaining,
+            None if META in mine else frozenset({*mine, *unseen, *candidacies}),
+            is_needed=is_awaited or bool(absent) or any(turn.voting for turn in turns.values()),
             unseen=frozenset(unseen),
+            candidacies=candidacies,
         )
 
     def _is_vouched_for(self, group: str, held: Positions, reports: Reports) -> bool:
@@ -109,18 +134,15 @@ class Admission:
             for voters in by_each_log
         )
 
-    def _queue(
-        self, group: str, held: Positions, reports: Reports
-    ) -> Iterator[tuple[str, set[str]]]:
-        """Each server that must wait to join the group, and those that it waits for."""
-        furthest = max(held.values())
+    def _turns(self, group: str, held: Positions, reports: Reports) -> _Turns:
+        voters = {machine: _voters(group, machine, reports) for machine in held}
+        first = max((m for m in held if not _is_outsider(m, voters)), key=held.__getitem__)
+        furthest, latest, waiting = held[first], voters[first], dict[str, set[str]]()
         if furthest.entries <= _OPENING_ENTRIES:
-            return
+            return _Turns(waiting, set())
         # Whatever a disk has forgotten was written before now, so no need to chase.
         target = self._targets[group] = min(furthest, self._targets.get(group, furthest))
         ends = {machine: held.get(machine, Position()) for machine in reports}
-        voters = {machine: _voters(group, machine, reports) for machine in held}
-        latest = voters[max(held, key=held.__getitem__)]
         everyone = group == META or len(reports) == REPLICAS
         members = reports.keys() if everyone else held.keys() & (latest or held)
 
@@ -150,9 +172,32 @@ class Admission:
                     if report.positions or not theirs or theirs.positions
                 }
                 if could_elect(machine, {machine, *ahead}):
-                    yield machine, ahead
+                    waiting[machine] = ahead
                 elif machine in replicas:
                     joined[machine] = report
+
+        voting = {m for m, theirs in behind.items() if theirs and theirs.only_votes_in(group)}
+        inside = {m for m, theirs in behind.items() if not theirs or theirs.is_in(group)}
+        electable = (
+            2 * len((voters[m] & held.keys()) - waiting.keys()) > len(voters[m])
+            for m in held.keys() - behind.keys()
+            if m in voters[m]
+        )
+        is_moving = group != META and len(latest) > REPLICAS and all(map(reports.get, latest))
+        if inside != voting or not (voting or (is_moving and not any(electable))):
+            return _Turns(waiting, voting)
+        if absent := {m for m, theirs in reports.items() if not theirs}:  # which might stand
+            return _Turns(dict.fromkeys(behind.keys() - voting, absent), voting)
+        return _Turns({}, {*behind})
+
+
+def _is_outsider(machine: str, voters: Mapping[str, set[str]]) -> bool:
+    """Whether three other logs name only each other, so that all that was acknowledged is in them.
+
+    Two of them would name it if its addition had been committed, and only one may be an old copy.
+    """
+    others = voters.keys() - {machine}
+    return len(others) == REPLICAS and all(voters[each] == others for each in others)
 
 
 def _may_hide_a_group(reports: Reports, lanes: Collection[str] | None) -> bool:

@@ -13,12 +13,12 @@ import structlog
 
 from skywatch.storage.log.access import Access
 from skywatch.storage.log.jetstream.system import WITHHELD, withheld_groups
-from skywatch.storage.log.server.admission import Admission
+from skywatch.storage.log.server.admission import CANDIDACY, Admission
 from skywatch.storage.log.server.gate import is_trusted
 from skywatch.storage.log.server.reloading import reconfigure
 from skywatch.storage.log.server.reports import all_lanes, metadata_of, survey
 
-_RAFT: Final = "$NRG.*."
+_RAFT: Final = "$NRG."
 _LOOK_S: Final = 0.25
 _MODE: Final = "compression"  # the server's metadata: its routes' mode. Neither of these compresses
 _READY: Final = "off"
@@ -30,9 +30,11 @@ _log = structlog.get_logger()
 def withhold(config: dict[str, Any], groups: Set[str]) -> dict[str, Any]:
     """Changes the server's configuration, so that it is kept out of these groups and no others."""
     config["server_metadata"][WITHHELD] = " ".join(sorted(groups))
-    for rule in config["cluster"]["permissions"].values():
+    whole = [f"{_RAFT}*.{each}" for each in sorted(groups) if not each.startswith(CANDIDACY)]
+    requests = [_RAFT + each for each in sorted(groups) if each.startswith(CANDIDACY)]
+    for way, rule in config["cluster"]["permissions"].items():
         others = [subject for subject in rule["deny"] if not subject.startswith(_RAFT)]
-        rule["deny"] = others + [_RAFT + group for group in sorted(groups)]
+        rule["deny"] = others + whole + (requests if way == "export" else [])
     return _in_mode(config, _READY)
 
 
@@ -51,7 +53,8 @@ def step_towards(config: dict[str, Any], running: dict[str, str], kept: Set[str]
     if written[_MODE] != _READY:
         return _in_mode(config, _READY)
     _log.info("storage joins its other groups")
-    return _in_mode(withhold(config, withheld & kept), _AFRESH)
+    left = {each for each in kept if each in withheld or each.removeprefix(CANDIDACY) in withheld}
+    return _in_mode(withhold(config, left), _AFRESH)
 
 
 async def rejoin(
