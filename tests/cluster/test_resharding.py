@@ -10,6 +10,7 @@ from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.logs import REGISTRY
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.resharding import reshard
+from skywatch.live.scoring.checkpoints import bring_up_to_date
 from tests.live.gateway.rig import founding
 from tests.storage.log.fake import simulate
 
@@ -30,11 +31,11 @@ def test_nothing_changes_until_the_new_shards_logs_can_be_made(monkeypatch):
         monkeypatch.setattr(store, "log", log_that_needs_room)
         monkeypatch.setattr(access.Store, "connect", lambda *_: contextlib.nullcontext(store))
         with pytest.raises(SkywatchError, match="nothing has changed"):
-            await reshard(config, 2)
+            await reshard(config, 2, bring_up_to_date)
         await registry.refresh()
         assert registry.layout == layout
         room.set()
-        await reshard(config, 2)
+        await reshard(config, 2, bring_up_to_date)
         await registry.refresh()
         assert registry.layout.shard_counts == [1, 2]
 

@@ -5,6 +5,7 @@ import click
 from skywatch.cli._cluster import config_option
 from skywatch.cluster.config import Config
 from skywatch.cluster.resharding import reshard
+from skywatch.live.scoring.checkpoints import bring_up_to_date
 
 
 @click.command()
@@ -15,5 +16,5 @@ def command(shards: int, config: Config) -> None:
 
     Every aircraft keeps its order and its incident.
     """
-    asyncio.run(reshard(config, shards))
+    asyncio.run(reshard(config, shards, bring_up_to_date))
     click.echo("The scorers are restarting. `skywatch status` is ready once they are done.")

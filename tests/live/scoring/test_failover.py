@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from skywatch.cluster.config import Config, Role
-from skywatch.cluster.logs import CALIBRATION, CELLS
+from skywatch.cluster.logs import CALIBRATION, CELLS, Shard
 from skywatch.cluster.registry import Change
 from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.core.engine import engine as engine_module
@@ -571,6 +571,21 @@ def test_changing_the_number_of_shards_keeps_order_and_incidents(counts, calm):
     for shard in range(counts[0]):
         seals = [tick.progress.successors for tick in cluster.ticks(shard)]
         assert seals == [0] * (len(seals) - 1) + [counts[1]]
+
+
+def test_a_reshard_holds_no_verdict_while_old_ticks_are_run_again(calm):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(27)
+        await checkpoints.bring_up_to_date(world.store(), Shard(0, 0, 1))
+        cluster.reshard(2)
+        await cluster.settle()
+        await check_replay(cluster)
+        return cluster
+
+    ticks = (cluster := simulate(scenario, 4)).ticks()
+    assert len(ticks) - ticks[-1].progress.checkpoint.tick < FEWEST_TICKS
+    assert first_verdicts(cluster) == first_verdicts(calm)
 
 
 @pytest.mark.parametrize("at_s", [27, SKY.duration_s + 0.1, SKY.duration_s + 4])

@@ -7,7 +7,7 @@ saves to its own disk, which only shortens a restart of both scorers, and may be
 import asyncio
 import struct
 import zlib
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from pathlib import Path
 from typing import Final
 
@@ -28,6 +28,7 @@ LOCAL_EVERY_S: Final = 15.0
 FEWEST_TICKS: Final = 25
 """Running this many again costs about as much as saving a checkpoint and loading it."""
 _ANSWER_S: Final = 3.0
+_SAVING_S: Final = 30.0
 _LOCAL_FILE: Final = "checkpoint"
 _LOCAL_FORMAT: Final = b"local-checkpoint/2\n"
 _LOCAL_HEADER: Final = struct.Struct(f"<{len(_LOCAL_FORMAT)}sQI")  # then its tick, and its CRC-32
@@ -75,6 +76,24 @@ async def ask_for_checkpoint(bus: Bus, shard: Shard, tick: int) -> Bookmark | No
         answer = await bus.request(_subject(shard), msgspec.msgpack.encode(tick), _ANSWER_S)
         return msgspec.msgpack.decode(answer, type=Bookmark)
     return None
+
+
+async def bring_up_to_date(store: Store, shard: Shard) -> None:
+    """Have the writer save one now, so that whoever loads it has few ticks to run again.
+
+    It gives up on a shard with no writer, or an idle one, which has few anyway.
+    """
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_SAVING_S):
+            log = await store.log(shard.log)
+            last = await log.last_hint()
+            await ask_for_checkpoint(store.bus, shard, last)
+            async with aclosing(log.follow(last + 1)) as entries:
+                while True:
+                    async with asyncio.timeout(_ANSWER_S):
+                        entry = await anext(entries)
+                    if decode_progress(entry.data).checkpoint.tick >= last:
+                        return
 
 
 class Checkpointer:
