@@ -4,8 +4,9 @@ Found by the fault rig's check of track points, in a rolling upgrade.
 
 **How it showed.** One point came twice, with the same `time` and 2 m apart. The second was issued 0.2 s after a scorer with another engine took over.
 
-**Likely cause.** That scorer's own state does not say which points the old writer had committed. Not confirmed.
+**Cause.** The new engine takes its tracks from a rehearsal, whose points come on another beat. It did not know which the old writer had committed.
 
-**To try.** Take each aircraft's last point from the committed ticks. No cure has been tried.
+**Fix.** After each tick the rehearsal is told the time of each aircraft's last real point.
 
-**Test.** "a track point comes once" is an expected failure in the schedules that upgrade, where it shows only now and then. It gates all others.
+**Test.** `test_no_point_comes_twice` in tests/core/engine/test_understudy.py. It took a slow receiver to show it: a point is made only when a copy comes, and the repeat needs a late copy of the newest frame.
+The fault rig's "a track point comes once" now gates upgrades too.

@@ -29,9 +29,6 @@ def assert_eventful(report, schedule):
 
 
 def assert_holds(report, promise):
-    repeats = promise == "a track point comes once" and report.breaches.get(promise)
-    if repeats and any(fault.startswith("upgrade") for fault, *_ in report.costs):
-        pytest.xfail("new-engine-repeats-point")
     assert promise not in report.breaches, f"{report.breaches[promise]}"
     if promise in report.untried:
         pytest.skip("this schedule does not try it")

@@ -142,6 +142,10 @@ class Engine:
         """The tick after those."""
         keep_up(self._roster, outcome)
 
+    def defer_to(self, outcome: Outcome) -> None:
+        """In a rehearsal: take in what was really said of the tick that it has just run."""
+        self._tracker.defer_to(outcome)
+
     def succeed(self, rehearsal: "Engine", receptions: Array) -> None:
         """After the last of those ticks, take the evidence of an engine that ran on their input.
 

@@ -63,6 +63,10 @@ class Understudy(Engine):
         if model is not None:
             self.rehearsal.tick(batch, model, now, issued, review)
 
+    def keep_up(self, outcome: Outcome) -> None:
+        super().keep_up(outcome)
+        self.rehearsal.defer_to(outcome)
+
     def take_over(self) -> None:
         """From here on it is an engine like any other."""
         self.succeed(self.rehearsal, join([each for _, each in self._recent], RECEPTION))

@@ -72,7 +72,8 @@ class Salvage:
                     ahead = rehearsal.models.reading_ahead(start.calibration)
                     await stack.enter_async_context(ahead)
                 async for entry in log.read(before + 1, last):
-                    await rehearsal.run(engine, decode_progress(entry.data))
+                    await rehearsal.run(engine, (tick := decode_tick(entry.data)).progress)
+                    engine.rehearsal.defer_to(tick.outcome)
         except BaseException:
             rehearsal.close()
             raise

@@ -39,6 +39,11 @@ class Table:
         used = used[self.rows["touched"][used] >= now - self._remembered_s]
         return self.rows.take(used[np.argsort(keys[used])])
 
+    def match(self, addresses: Array) -> tuple[Array, Array]:
+        """The rows of those that it holds, and where each comes last among these addresses."""
+        _, own, given = np.intersect1d(self.rows["key"], addresses[::-1] + 1, return_indices=True)
+        return own, len(addresses) - 1 - given
+
     def restore(self, rows: Array, keep: Callable[[Array], Array]) -> None:
         """Add the rows of the addresses that `keep` picks."""
         self._store(join([self.current(0.0), rows.compress(keep(rows["key"] - 1))]))

@@ -11,7 +11,7 @@ from skywatch.base.records import join
 from skywatch.base.rows import Rows
 from skywatch.core.engine.judging.context import Change, Output, Tick
 from skywatch.core.engine.judging.timing.ranges import HIGHEST_M
-from skywatch.core.engine.outcome import FIXED, NO_FIX, Fixed, NoFix, Verdict, VerdictRow
+from skywatch.core.engine.outcome import FIXED, NO_FIX, Fixed, NoFix, Outcome, Verdict, VerdictRow
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.context import Feed
 from skywatch.core.engine.tracking import no_fix
@@ -32,6 +32,10 @@ So it is counted from the same copies that would have listed it, even if those g
 _REMEMBERED_S = 600.0
 _BLANK = np.zeros(1, FOLLOWED)
 _BLANK["lat"] = _BLANK["lon"] = np.nan
+_LOSS = {"lat": "route_lat", "lon": "route_lon", "recovered": "again"} | {
+    name: name for name in ("since", "fix_time", "lat_per_s", "lon_per_s")
+}
+"""When and where a fix was lost: the fields of a row, and those of a listing."""
 
 
 class _Tick(NamedTuple):
@@ -73,6 +77,18 @@ class Tracker:
         if len(alerts):
             alerted[alerts] = suspects[len(rows) :]
         return listings, census, points
+
+    def defer_to(self, told: Outcome) -> None:
+        """Repeat none of another engine's points, and date and place each loss as it did."""
+        if len(points := told.tracks):
+            table = self.pursuits.table
+            rows, (own, theirs) = table.rows, table.match(points["aircraft"])
+            rows["told"][own] = np.maximum(rows["told"][own], points["time"][theirs])
+        if len(listings := told.no_fix[~told.no_fix["regained"]]):
+            rows, (own, theirs) = self.followed.rows, self.followed.match(listings["aircraft"])
+            stands = rows["placed"][own] <= listings["time"][theirs]
+            for field, listed in _LOSS.items():
+                rows[field][own[stands]] = listings[listed][theirs[stands]]
 
     def _take(self, batch: Batch, tick: _Tick) -> list[Array]:
         table, kinds = self.followed, (NO_FIX, FIXED, TIMED)
