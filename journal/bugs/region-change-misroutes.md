@@ -7,6 +7,6 @@ failover, and a number for them in each row would change the engine's state. But
 the writer reads its last 20 s of ticks, beside its work, and sends what follows those verdicts to the same operators. Each tick has a
 digest of its regions and says whether that is still going on, so a successor reads the log only when it must.
 
-A takeover within 20 s of a change waits for that read. **Open**, with a test that is expected to fail: a `reshard` within those 20 s is not covered, since the new shards do not read the old logs.
+A takeover within 20 s of a change waits for that read. So does a `reshard`: the new shards read the last 20 s of the old logs, through as many generations as that spans.
 
-Test: `test_revisions_and_lost_follow_their_verdicts_across_a_change` in `tests/live/delivery/test_routing.py`.
+Test: `test_revisions_and_lost_follow_their_verdicts_across_a_change` and the last in `tests/live/delivery/test_routing.py`.

@@ -1,6 +1,7 @@
 """The names of a cluster's logs and ledgers."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from typing import Final
 
 REGISTRY: Final = "registry"
@@ -65,3 +66,10 @@ class Shard:
         """
         first, end = self.index * count // self.count, -(-(self.index + 1) * count // self.count)
         return [Shard(self.generation - 1, index, count) for index in range(first, end)]
+
+    def ancestors(self, counts: Sequence[int]) -> list[list["Shard"]]:
+        """The like of each earlier generation, newest first. `counts` has their sizes."""
+        return [
+            replace(self, generation=generation + 1).parents(counts[generation])
+            for generation in reversed(range(self.generation))
+        ]

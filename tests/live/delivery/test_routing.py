@@ -6,7 +6,7 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from skywatch.cluster.logs import ALERTS
+from skywatch.cluster.logs import ALERTS, Shard
 from skywatch.cluster.registry import Change, Registry
 from skywatch.formats.alerts import Alert, Delivery
 from skywatch.formats.steps import Position, Step, encode_step
@@ -38,6 +38,7 @@ class Writer:
         self.registry.confirm, self.now, self.unheard = self.confirm, 0.0, []
         self.writer = await self.log.take_over()
         self.progress = Progress(BEGAN, BEGAN, {}, 1, Bookmark(0, 0))
+        self.earlier = []
         self.fail_over()
         return self
 
@@ -46,7 +47,13 @@ class Writer:
             self.registry.apply(self.unheard.pop())
 
     def fail_over(self):
-        self.routing = Routing(self.registry, self.log, self.store, lambda: self.now)
+        self.routing = Routing(self.registry, self.log, self.store, lambda: self.now, self.earlier)
+
+    async def reshard(self):
+        shard = Shard(len(self.earlier) + 1, 0, 1)
+        self.log, self.earlier = await self.store.log(shard.log), shard.ancestors([1] * 9)
+        self.writer = await self.log.take_over()
+        self.fail_over()
 
     async def tick(self, verdicts=(), gone=(), after_s=1.0):
         """Each operator's rows of the verdicts, and of the lost."""
@@ -127,17 +134,19 @@ async def test_the_first_tick_after_a_pause_has_what_changed_during_it(writer):
     assert writer.progress.terms.limits_km == {"west": 5}
 
 
-COLD = pytest.mark.xfail(reason="new-writer-misses-points", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("followed", [True, pytest.param(False, marks=COLD)])
-async def test_a_new_writers_first_points_reach_an_incidents_distant_operator(writer, followed):
+@pytest.mark.parametrize("start", ["followed", "cold", "resharded"])
+async def test_a_new_writers_first_points_reach_an_incidents_distant_operator(writer, start):
     points = replace(outcome([]), tracks=point(1, EAST, began=BEGAN))
     await writer.tick([verdict(1, WEST, began=BEGAN)])
     last = writer.routing.tick(writer.progress, points)
     writer.fail_over()
-    writer.routing.take_up([last] * followed)
+    if start == "resharded":
+        await writer.reshard()
+    writer.routing.take_up([last] * (start == "followed"))
     await writer.routing.prepare(writer.writer.last, writer.progress)
+    assert writer.routing.is_ready_for(points) == (start == "followed")
+    if start != "followed":
+        await writer.routing.finish_recalling()
     assert writer.routing.tick(writer.progress, points).routes.tracks.operators == ["east", "west"]
 
 
@@ -153,11 +162,13 @@ async def test_a_new_writer_learns_an_incidents_earlier_operators_from_its_alert
     assert writer.routing.tick(writer.progress, points).routes.tracks.operators == ["east", "west"]
 
 
-@pytest.mark.xfail(reason="region-change-misroutes", strict=True, raises=AssertionError)
-async def test_lost_follows_its_verdict_across_a_change_and_then_a_reshard(writer):
+@pytest.mark.parametrize(
+    "steps", ["reshard", "tick reshard", "reshard tick fail_over", "reshard reshard"]
+)
+async def test_lost_follows_its_verdict_across_a_change_and_then_a_reshard(writer, steps):
     await writer.tick([verdict(1, WEST)])
     writer.registry.apply(Change(operators=SWAPPED))
-    writer.log = await writer.store.log("shard-1-0")
-    writer.writer = await writer.log.take_over()
-    writer.fail_over()
-    assert await writer.tick(gone=[lost(1, WEST)]) == [{}, {"west": [0]}]
+    for step in steps.split():
+        if running := getattr(writer, step)():
+            await running
+    assert await writer.tick([revision(1, WEST, 1)], [lost(1, WEST)]) == [{"west": [0]}] * 2

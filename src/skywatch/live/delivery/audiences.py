@@ -1,8 +1,11 @@
 """The operators of an incident: all who have been sent a verdict or an alert that names it."""
 
+from collections.abc import Iterable
+
 from skywatch.base.jit import Array
 from skywatch.core.engine.outcome import Outcome, incident_id
 from skywatch.formats.routes import Recipients, Routes
+from skywatch.formats.tick import SavedTick
 
 
 def audiences_of(outcome: Outcome, routes: Routes) -> dict[str, set[str]]:
@@ -21,12 +24,23 @@ class Audiences:
 
     def __init__(self) -> None:
         self._open = dict[str, set[str]]()  # sets are replaced, as `widen` runs on another thread
+        self._whole = set[str]()  # those whose operators are all known without reading a log
 
     def recall(self, outcome: Outcome, routes: Routes) -> None:
         """Take in a tick that an earlier writer routed."""
         self._take(outcome, routes)
         points = outcome.tracks
         self.include(_sent(points["aircraft"], points["incident"], routes.tracks))
+
+    def take_up(self, ticks: Iterable[SavedTick]) -> None:
+        """Recall the last writer's ticks, up to its very last."""
+        for tick in ticks:
+            self.recall(tick.outcome, tick.routes)
+            self._whole |= _tracked(tick.outcome)
+
+    def knows_all_for(self, outcome: Outcome) -> bool:
+        """Whether those ticks showed who is owed each of this outcome's points."""
+        return _tracked(outcome) <= self._whole
 
     def include(self, audiences: dict[str, set[str]]) -> None:
         for incident, operators in audiences.items():
@@ -49,6 +63,11 @@ class Audiences:
         for change in outcome.incidents:
             if change.state == "closed":
                 self._open.pop(change.incident, None)
+
+
+def _tracked(outcome: Outcome) -> set[str]:
+    points = outcome.tracks[["aircraft", "incident"]].tolist()
+    return {incident_id(aircraft, began) for aircraft, began in points if began}
 
 
 def _sent(heads: Array, incidents: Array, recipients: Recipients) -> dict[str, set[str]]:

@@ -106,8 +106,9 @@ class Scorer:
                     following.cancel()
                     node.facts["duty"] = "active"
                     node.log.info("took over", entry=writer.last, diverged=bool(standby.diverged))
+                    earlier = self._shard.ancestors(node.layout.shard_counts)
                     with closing(
-                        Routing(node.registry, self._log, node.store, node.now)
+                        Routing(node.registry, self._log, node.store, node.now, earlier)
                     ) as routing:
                         await self._lead(writer, await self._prepare(writer.last), routing)
             finally:

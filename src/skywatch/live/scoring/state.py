@@ -122,12 +122,18 @@ class ShardState:
         self.dirty = True
         progress, model = self._progress_after(due, clock, report), self.models.current.model
 
-        def work() -> tuple[SavedTick, Training, bytes]:
-            outcome, training = self._run(due.slices, model, progress)
+        def route(outcome: Outcome) -> tuple[SavedTick, bytes]:
             tick = routing.tick(progress, outcome)
-            return tick, training, encode_tick(tick)
+            return tick, encode_tick(tick)
 
-        tick, training, entry = await asyncio.to_thread(work)
+        def work() -> tuple[Outcome, Training, tuple[SavedTick, bytes] | None]:
+            outcome, training = self._run(due.slices, model, progress)
+            return outcome, training, route(outcome) if routing.is_ready_for(outcome) else None
+
+        outcome, training, routed = await asyncio.to_thread(work)
+        if not routed:
+            await routing.finish_recalling()
+        tick, entry = routed or await asyncio.to_thread(route, outcome)
         self.judged_s = asyncio.get_running_loop().time()
         await writer.append(entry)
         self.inputs.advance(due.now, due.consumed)
