@@ -15,7 +15,9 @@ A resumed stream also checks that `seq` has no gap. The file is opened with no s
 Any failure deletes the file, which is filled again from the log. The first start after an upgrade does that too.
 
 For 100,000 incidents, in processor time on one busy machine and one run each, filling took 18.6 s before and after, the file grew from
-239 to 243 MB, and the check at the start takes 3.4 s. **Open:** damage to a key *while the gateway runs* can hide a row from a search of the
-history until the next start. It cannot change an alert, or hide one from a stream.
+239 to 243 MB, and the check at the start takes 3.4 s.
+
+Damage to a key *while the gateway ran* could still hide a row from a search, since a row that is not found is not checked. A check every few minutes would only have shortened that.
+So the tables that are searched are kept twice, and each search must find the same in both. For 20,000 incidents, in two runs each, the file grew from 50 to 61 MiB, and filling from 4.7 to 6.3 s of processor time.
 
 Tests: `tests/live/gateway/test_damage.py`, with 600 flipped bits, and the file and its write-ahead log each emptied, filled with ones and unreadable.

@@ -119,9 +119,18 @@ async def test_an_index_that_a_crash_left_is_mended_whatever_became_of_its_files
     assert not (left / "history-1.sqlite").exists()
 
 
-@pytest.mark.xfail(reason="damaged-index-changes-alerts", strict=True, raises=AssertionError)
-def test_a_key_that_is_damaged_after_the_audit_hides_no_row(filled):
-    with contextlib.closing(AlertTables(str(filled[0]))) as tables, contextlib.suppress(Damaged):
+@pytest.mark.parametrize(
+    "harm",
+    [
+        "labels SET label = '000082' WHERE label = '000002'",
+        "sent SET operator = 'wesu' WHERE seq = 36",
+        "noticed SET operator = 'wesu'",
+        "events SET event = 'arec'",
+    ],
+)
+def test_a_key_that_is_damaged_after_the_audit_hides_no_row(filled, harm):
+    with contextlib.closing(AlertTables(str(filled[0]))) as tables:
         tables.audit()
-        tables._db.execute("UPDATE labels SET label = '000082' WHERE label = '000002'")
-        assert answers(tables) == filled[1]
+        tables._db.execute(f"UPDATE {harm}")
+        with pytest.raises(Damaged):
+            answers(tables)
