@@ -43,7 +43,14 @@ class Role(StrEnum):
     ARCHIVER = "archiver"
 
 
-_KEEPING_FILES: Final = (Role.STORAGE, Role.ARCHIVER, Role.INGEST, Role.GATEWAY, Role.SCORER)
+_KEEPING_FILES: Final = (
+    Role.STORAGE,
+    Role.ARCHIVER,
+    Role.INGEST,
+    Role.GATEWAY,
+    Role.SCORER,
+    Role.CALIBRATOR,
+)
 
 
 class Machine(msgspec.Struct, frozen=True, omit_defaults=True):

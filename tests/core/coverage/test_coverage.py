@@ -1,9 +1,13 @@
+import os
+
 import numpy as np
 import pytest
 
 from skywatch.core.coverage.grades import Grade
 from skywatch.core.model.radios import RadioState
+from skywatch.live.learning.surveyor import load_roll, save_roll
 from tests.core.coverage.country import EVERYONE, LAT, LON, NOBODY, Country, beyond, grades_at
+from tests.support.damage import DAMAGES
 
 
 def test_coverage_needs_no_traffic_and_reaches_further_out_higher_up():
@@ -55,3 +59,27 @@ def test_no_map_shows_a_lone_receiver_or_where_in_its_square_any_stands():
     moved = Country(LAT + north, LON + east, 1000 * up).after(few)
     assert moved.grades.any()
     assert np.array_equal(moved.grades, Country().after(few).grades)
+
+
+NO_FOLDER = pytest.mark.xfail(reason="coverage-gaps-wrong", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    ("down_s", "harm", "grade"),
+    [
+        (60, None, Grade.LOST),
+        (3600, None, Grade.BLIND),
+        *((60, d, Grade.BLIND) for d in DAMAGES),
+        pytest.param(60, os.unlink, Grade.LOST, marks=NO_FOLDER),
+    ],
+)
+def test_receivers_that_go_while_the_calibrators_restart_are_missed(tmp_path, down_s, harm, grade):
+    country, left = Country(), beyond(200, 50, 10)
+    country.after(EVERYONE)
+    for restart in range(2):
+        save_roll(path := tmp_path / f"roll-{restart}", country.roll, 0.0)
+        if harm:
+            harm(path)
+        load_roll(path, (country := Country()).roll, down_s)
+        assert Grade.LOST not in country.after(left, rounds=1).grades
+    assert grades_at(country.after(left), 50, 10)[0] == grade

@@ -1,4 +1,5 @@
 import asyncio
+import math
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +14,16 @@ from skywatch.live.delivery.flights import Flights
 from skywatch.live.delivery.passes import PassCounter
 from skywatch.live.gateway.history import AlertTables
 from skywatch.storage.log import Entry
-from tests.live.delivery.outcomes import BEGAN, EAST, WEST, outcome, verdict, with_fix, without_fix
+from tests.live.delivery.outcomes import (
+    BEGAN,
+    EAST,
+    WEST,
+    outcome,
+    point,
+    verdict,
+    with_fix,
+    without_fix,
+)
 from tests.live.delivery.test_area_events import ring
 from tests.live.gateway.test_reports import tracked
 from tests.storage.log.fake import simulate
@@ -58,22 +68,30 @@ def test_a_flight_counts_once_in_a_cell_and_again_in_the_next_hour():
             counter.take_affected(dict.fromkeys(jammed, Place(now, *WEST, 1, None)), now)
             counter.take(replace(outcome(issued=now), fixed=fixed[len(jammed) :]))
         saving = asyncio.create_task(counter.save(store))
-        entries = (await store.ledger(INTERFERENCE)).read(1, 2)
+        entries = (await store.ledger(INTERFERENCE)).read(1, 3)
         saved = [decode_passes(entry.data) async for entry in entries]
         saving.cancel()
-        assert [each.time for each in saved] == [BEGAN - 60, BEGAN]
-        assert [each.counts.tolist() for each in saved] == [[[10, 3]], [[10, 0]]]
+        assert [each.time for each in saved] == [BEGAN - 60, BEGAN - 30, BEGAN]
+        assert [each.counts.tolist() for each in saved] == [[[10, 0]], [[0, 3]], [[10, 0]]]
 
     simulate(scenario, 1)
 
 
-@pytest.mark.xfail(reason="coverage-gaps-wrong", strict=True, raises=AssertionError)
-def test_a_new_dispatcher_does_not_count_a_flight_again():
-    counted = 0
-    for start in (BEGAN, BEGAN + 60):
-        counter = PassCounter()
-        for now in range(start, start + 61, 5):
-            counter.take_affected({}, now)
-            counter.take(replace(outcome(issued=now), fixed=with_fix(10)))
-        counted += counter._full.get_nowait().counts[:, 0].sum()
-    assert counted == 10
+def test_a_new_dispatcher_counts_a_flight_again_only_in_its_next_cell():
+    counted, fixed = [], with_fix(10)
+    for start, counter in (BEGAN, PassCounter()), (BEGAN + 120, PassCounter(BEGAN + 135)):
+        for now in range(start, start + 121, 5):
+            fixed["lat"], fixed["lon"] = at = WEST if now < BEGAN + 180 else (51.0, 5.0)
+            counter.take(replace(outcome(issued=now), fixed=fixed, no_fix=without_fix(1, 0, now)))
+            counter.take_affected({0x100: Place(now, *at, 1, None)}, now)
+        entries = [counter._full.get_nowait().counts for _ in range(counter._full.qsize())]
+        counted.append(sum(each.sum(axis=0) for each in entries).tolist())
+    assert counted == [[11, 1], [11, 1]]
+
+
+@pytest.mark.parametrize(("sent_m", "levels_ft"), [(9144, (30_000, 30_000)), (math.nan, None)])
+def test_a_level_from_before_the_jam_is_not_a_flights_level(sent_m, levels_ft):
+    flights, listed = Flights(), without_fix(1, BEGAN, BEGAN + 4, altitude_m=sent_m)
+    flights.take(replace(outcome(), no_fix=listed, tracks=point(0x100, WEST, time=BEGAN + 4)), None)
+    flight = flights._followed[0x100].flight
+    assert (flight.levels_ft, flight.last.altitude_ft) == (levels_ft, levels_ft and levels_ft[0])

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import time
+from pathlib import Path
 
 import h3
 import pytest
@@ -30,7 +32,9 @@ class Network:
         network, country = cls(), Country()
         network.sending, node = EVERYONE, await make_node(rig.store, rig.layout, time.time)
         node.facts["duty"] = "active"
-        rig.create_task(map_coverage(node, country.roll, lambda: country.model))
+        rig.create_task(
+            map_coverage(node, country.roll, lambda: country.model, Path(os.devnull, "roll"))
+        )
         network.reporting = rig.create_task(network._report(rig.store.bus))
         await until(lambda: gateway.app[coverage.NEWEST].data)
         return network

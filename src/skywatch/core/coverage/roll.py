@@ -34,6 +34,18 @@ class Roll:
         self._round = 0
         self._last: Array = np.zeros(0, _ROUNDS)  # by receiver: the round in which it last was so
         self._claims: deque[Array] = deque(maxlen=1024)  # `observe` may be in another thread
+        self._recalled: Array = np.zeros(0)
+
+    def absences_s(self) -> Array:
+        """For how long each receiver has not been listening."""
+        counted = self._last["counted"].copy()
+        earlier = -self._recalled[: len(counted)] / ROUND_S
+        counted[: len(earlier)] = np.maximum(counted[: len(earlier)], earlier)
+        return np.asarray(ROUND_S * (self._round - counted))
+
+    def recall(self, absences_s: Array) -> None:
+        """Before the first round, take over those of an earlier roll."""
+        self._recalled = absences_s
 
     def observe(self, messages: Array) -> None:
         """Note where aircraft are, from SAMPLE rows."""
@@ -58,8 +70,9 @@ class Roll:
     def coverage(self, model: Model, now: float) -> Coverage:
         """As of the last round, which must have had the same sites."""
         assert self._survey
-        ago_s = ROUND_S * (self._round - self._last["counted"])
-        return self._survey.grade(model, ago_s == 0, ago_s < USUAL_S, now)
+        ago_s = self.absences_s()
+        usual_s = USUAL_S if self._round > SILENT_ROUNDS else ROUND_S  # feeders may be redialling
+        return self._survey.grade(model, ago_s == 0, ago_s < usual_s, now)
 
     def _aircraft(self) -> Array:
         claims = [self._claims.popleft() for _ in range(len(self._claims))]

@@ -60,8 +60,7 @@ export class ReportPage {
       html("h4", {}, `Flights that this region was told of: ${flights.length}`),
       quiet(
         "A position with ± is where the receivers heard the aircraft, with its 95% radius. ",
-        "One without is where it was last placed before it lost its fix. ",
-        "A flight that has since sent no level is given its last, which it may have left.",
+        "One without is where it was last placed before it lost its fix.",
       ),
       html(
         "table",

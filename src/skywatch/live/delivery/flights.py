@@ -66,7 +66,8 @@ class Flights:
         for address, time, lat, lon, radius_m, altitude_m in outcome.tracks[_POINT].tolist():
             # An aircraft is still tracked while its incident is being cleared.
             if (each := followed.get(address)) and time <= each.flight.until + no_fix.EVERY_S:
-                each.flight.was_at(_place(time, lat, lon, round(radius_m / 1000, 2), altitude_m))
+                sent_m = altitude_m if each.flight.levels_ft else math.nan  # else it is from before
+                each.flight.was_at(_place(time, lat, lon, round(radius_m / 1000, 2), sent_m))
 
     def take_alerts(self, deliveries: Iterable[Delivery]) -> None:
         for delivery in deliveries:

@@ -44,7 +44,7 @@ class Tenure:
         self._jams: list[Jam] = []
         self._gaps: list[coverage.GapNotice] = []
         self._accounts: list[Account] = []
-        self._watch, self._flights, self._passes = JamWatch(), Flights(), PassCounter()
+        self._watch, self._flights = JamWatch(), Flights()
         self._reached = [0.0]  # by shard, the time of the last tick taken
         self._judged = [0.0]  # and how far its input had got by then
         self._moved = False  # whether the position differs from the saved one
@@ -61,6 +61,7 @@ class Tenure:
         self._state.number_above(self._node.registry.seq_floor)
         start = Position(0, [0] * self._node.layout.shard_counts[0])
         self._position = step.position if step else start
+        self._passes = PassCounter(step.time + POSITION_STEP_S if step else 0.0)
         async with asyncio.TaskGroup() as group:
             group.create_task(self._read())
             group.create_task(self._keep_accounts())

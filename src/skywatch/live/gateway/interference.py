@@ -112,7 +112,7 @@ def _hours(request: web.Request, now: float) -> range:
 
 def _describe(counts: list[int]) -> dict[str, Any]:
     """One affected flight is left out of the `level`, since it may be a broken one."""
-    flights, affected = counts
+    flights, affected = max(counts), counts[1]  # a change of dispatcher can lose a flight's entry
     share = (affected - 1) / flights
     level = "high" if share > HIGH_SHARE else "medium" if share >= MEDIUM_SHARE else "low"
     return {"flights": flights, "affected": affected, "level": level}
