@@ -80,3 +80,21 @@ async def test_a_mark_by_keyboard_keeps_the_focus_as_its_card_moves(opened):
     await expect(page.locator("article")).to_have_count(3)
     await page.get_by_role("button", name="Acknowledge").first.press("Enter")
     await expect(page.locator("article.acknowledged button").first).to_be_focused()
+
+
+async def test_a_note_that_a_colleague_saves_at_the_last_moment_is_not_overwritten(opened):
+    rig, page = opened
+    await say(rig, alert := lone())
+    await page.goto(f"/#token=west&incident={alert.incident}")
+
+    async def overtake(route):
+        marking = {"incidents": [alert.incident], "mark": "acknowledged", "note": "theirs"}
+        await rig.gateways[1].post("/v1/marks", json=marking)
+        await route.continue_()
+
+    await page.route("**/v1/marks", overtake)
+    await write(page, "mine")
+    await expect(page.locator(".note q")).to_have_text("theirs")
+    await expect(page.locator("#panel .problem")).to_contain_text("has just changed the note")
+    await expect(page.get_by_label("Note")).to_have_value("mine")
+    assert await saved(rig, alert) == ("acknowledged", "theirs")

@@ -71,3 +71,27 @@ async def test_an_event_that_was_renewed_can_be_marked_long_after(rig, monkeypat
 
 def test_a_note_that_an_earlier_release_erased_stays_erased():
     assert Made(None, 0.0, None, "desk", 2.0).after(Made("dismissed", 0.0, "Ignore.")).note is None
+
+
+async def test_of_two_notes_that_replace_the_same_one_only_one_is_saved(rig):
+    apis = [await Api.of(await rig.gateway(machine)) for machine in "ab"]
+    await say(rig, apis[0], opened := change(1, "opened", WEST))
+
+    async def write(api, note):
+        body = {"incidents": [opened.incident], "mark": None, "note": note, "replaces": ""}
+        return (await api.gateway.post("/v1/marks", json=body)).status, note
+
+    answers = dict(await asyncio.gather(*map(write, apis, ["Crew told.", "An exercise."])))
+    assert answers.keys() == {200, 409} and await shown(apis[1], "note") == (answers[200],)
+    assert await write(apis[0], answers[200]) == (200, answers[200])
+
+
+async def test_one_incidents_renewal_does_not_cover_anothers_that_was_still_on_its_way(rig):
+    api, now = await Api.of(await rig.gateway()), time.time()
+    first, second = (change(n, "opened", (40 + 9 * n, 5)) for n in (1, 2))
+    await say(rig, api, first, second, replace(first, state="updated", renewed=now))
+    body = {"incidents": [first.incident, second.incident], "mark": "dismissed", "renewed": now}
+    await api.ask("post", "/v1/marks", json=body)
+    await say(rig, api, replace(second, state="updated", renewed=now - 1))
+    incidents = (await api.ask("get", "/v1/incidents"))["incidents"]
+    assert [each["mark"] for each in incidents] == ["dismissed", None]

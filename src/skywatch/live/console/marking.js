@@ -17,7 +17,7 @@ async function save(item, app, mark, members = []) {
       const old = await app.api.request(`${event ? "area-events" : "incidents"}/${id}`);
       const question = `Replace the note by ${old.noted_by ?? old.marked_by}?\n\n${old.note}`;
       if (old.note && old.note !== note && !confirm(question)) return;
-      await post({ incidents: [id], renewed: seen, note });
+      await post({ incidents: [id], renewed: seen, note, replaces: old.note ?? "" });
       if (app.drafts.get(id) === note) app.drafts.delete(id);
       if (ids.length === 1) return;
     }

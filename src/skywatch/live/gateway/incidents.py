@@ -1,6 +1,7 @@
 """`/v1/incidents`: current and past incidents, and people's marks on them."""
 
 import contextlib
+import math
 from collections.abc import AsyncIterator
 from typing import Any
 
@@ -20,8 +21,8 @@ from skywatch.live.gateway.gateway import (
 )
 from skywatch.live.gateway.history import AlertTables, Search
 from skywatch.live.gateway.index import INDEX
-from skywatch.live.gateway.marks import Made, Marking
 from skywatch.live.gateway.queue import QUEUED_S, Queue
+from skywatch.live.gateway.marks import Made, Marking, OtherNote
 
 INCIDENT = r"/v1/incidents/{incident:[0-9a-f]{6}-[0-9]{1,10}}"
 GEOJSON = r"{geojson:(\.geojson)?}"
@@ -75,12 +76,18 @@ async def marks(request: web.Request) -> web.Response:
         await gateway.alerts.catch_up()
         names = [*dict.fromkeys(marking.incidents)]
         renewals = await _renewals(request, operator, names)
-        covers = max(filter(None, renewals), default=0.0)
-        covers = covers if marking.renewed is None else min(covers, marking.renewed)
+        seen = math.inf if marking.renewed is None else marking.renewed
+        own = {name: min(time or 0.0, seen) for name, time in zip(names, renewals, strict=True)}
+        covers = max(own.values(), default=0.0)
+        less = {name: time for name, time in own.items() if time < covers}
         await gateway.record(token, f"mark.{marking.mark or 'removed'}", names, marking.note or "")
         by, now = token.name or token.id, gateway.node.now()
-        made = Made(marking.mark, covers, marking.note, by, now, keeps_note=True)
-        await gateway.marks.put(operator, names, made)
+        made = Made(marking.mark, covers, marking.note, by, now, keeps_note=True, covers_less=less)
+        try:
+            await gateway.marks.put(operator, names, made, marking.replaces)
+        except OtherNote:
+            await gateway.record(token, "mark.refused", names, "")
+            raise web.HTTPConflict(text="somebody else has just changed the note") from None
     return json_response(marking)
 
 

@@ -26,6 +26,11 @@ class Marking(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     mark: Mark  # None takes a mark back
     renewed: float | None = None  # the newest renewal that the person has been shown; 0 for none
     note: Annotated[str, msgspec.Meta(max_length=LONGEST_NOTE)] | None = None
+    replaces: str | None = None  # the note that the person has been shown; empty for none
+
+
+class OtherNote(Exception):
+    """The saved note is not the one that was to be replaced."""
 
 
 class Made(msgspec.Struct, frozen=True, array_like=True):
@@ -36,6 +41,13 @@ class Made(msgspec.Struct, frozen=True, array_like=True):
     time: float | None = None
     noted_by: str | None = None  # if the note was kept from an earlier mark
     keeps_note: bool = False  # an earlier release's mark with no note erased it
+    covers_less: dict[str, float] | None = None  # in place of `covers`, for some of a change's IDs
+
+    def of(self, name: str) -> "Made":
+        """One ID's share of a change."""
+        if not self.covers_less:
+            return self
+        return replace(self, covers=self.covers_less.get(name, self.covers), covers_less=None)
 
     def after(self, earlier: "Made") -> "Made":
         """Only a new note replaces a note. An empty one erases it."""
@@ -72,10 +84,21 @@ class Marks:
             "noted_by": (made.noted_by or made.by) if made.note else None,
         }
 
-    async def put(self, operator: str, incidents: list[str], made: Made) -> None:
+    async def put(
+        self, operator: str, incidents: list[str], made: Made, replaces: str | None = None
+    ) -> None:
         """Returns once it is saved, and `told` shows it on any gateway that has caught up."""
+        entry, number = pack(FORMAT, (operator, incidents, made)), 0
         async with self._putting:
-            number = await self._ledger.append(pack(FORMAT, (operator, incidents, made)))
+            if replaces is None:
+                number = await self._ledger.append(entry)
+            while not number:
+                await self._reach(await self._ledger.last())
+                notes = {self.told(operator, name)["note"] or "" for name in incidents}
+                if notes - {replaces, made.note}:  # the second, if this is a retry
+                    raise OtherNote
+                with contextlib.suppress(Conflict):
+                    number = await self._ledger.append(entry, after=self._number)
             await self._reach(await self._ledger.last_of_majority(number))
             if self._change_bytes > max(self._whole_bytes, LEAST_TO_COMPACT):
                 await self._compact()
@@ -102,7 +125,7 @@ class Marks:
         else:
             operator, incidents, made = _change(entry.data)
             own = self._marks.setdefault(operator, {})
-            own |= {name: made.after(own.get(name, _UNMARKED)) for name in incidents}
+            own |= {name: made.of(name).after(own.get(name, _UNMARKED)) for name in incidents}
             self._change_bytes += len(entry.data)
         self._number = entry.number
 

@@ -670,6 +670,7 @@ components:
         no_fix_count: { type: integer }
         spoofed_count: { type: [integer, "null"] }
         renewed: { type: [number, "null"], description: A mark from before this has lapsed. }
+        strays: { type: array, items: { type: string }, description: Its current incidents that may be of another attack. Not in notices. }
         announced: { type: boolean, description: Its notice of opening has been sent. Not in notices. }
         state: { enum: [opened, ended] }
         issued: { type: number }
@@ -755,6 +756,7 @@ components:
         incidents: { type: array, items: { type: string } }
         mark: { $ref: "#/components/schemas/Mark" }
         note: { type: [string, "null"], maxLength: 500, description: "Null keeps the saved one, and an empty one erases it." }
+        replaces: { type: [string, "null"], description: "The note that the person was shown, or an empty one. If another is saved, the answer is 409." }
         renewed:
           type: [number, "null"]
           description: The newest `renewed` that the person was shown, or 0. The mark covers no later one.
