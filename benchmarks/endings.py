@@ -14,9 +14,8 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
-from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.jamming import JamWatch
 from skywatch.live.delivery.stories import length, points
+from skywatch.offline.dispatching import Dispatching
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import SCENARIOS, Jamming, Scenario
 from skywatch.testbed.simulator.simulation import Simulation
@@ -56,13 +55,10 @@ def measure(scenario: Scenario, *, silence: bool) -> str:
             is_silent = silence and _SILENT_S[0] < second.until - simulation.start <= _SILENT_S[1]
             yield second.frames[is_far[second.frames["receiver"]] | (not is_silent)]
 
-    dispatcher, watch, notices = Dispatcher(), JamWatch(), []
+    dispatching = Dispatching()
     for outcome in Pipeline(Model.blank(sites)).run(frames()):
-        dispatcher.dispatch(outcome)
-        watch.take(outcome, None)
-        watch.look(dispatcher, now := outcome.issued, now)
-        notices += dispatcher.review(now, respites=watch.respites)
-    events = [each.event for each in notices + dispatcher.end_events(now)]
+        dispatching.take(outcome)
+    events = [each.event for each in dispatching.finish()]
     end = simulation.start + _ENDS_S
     return "; ".join(
         f"{each.kind} of {each.aircraft_count} last seen at {each.spoofed_until - end:+.0f} s, "

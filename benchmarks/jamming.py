@@ -13,8 +13,7 @@ from dataclasses import replace
 from skywatch.base.jit import Array
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
-from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.jamming import JamWatch
+from skywatch.offline.dispatching import Dispatching
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import SCENARIOS, Jamming, Loss, Scenario
 from skywatch.testbed.simulator.simulation import Simulation
@@ -52,7 +51,7 @@ CASES = {
 def measure(scenario: Scenario) -> str:
     simulation = Simulation(scenario)
     pipeline = Pipeline(Model.blank(make_sites(*simulation.listed)))
-    dispatcher, watch, notices, listed = Dispatcher(), JamWatch(), [], set[int]()
+    dispatching, listed = Dispatching(), set[int]()
     copies = Counter[int]()  # of each aircraft's frames, in the jamming's last 10 s
 
     def frames() -> Iterator[Array]:
@@ -62,12 +61,9 @@ def measure(scenario: Scenario) -> str:
             yield second.frames
 
     for outcome in pipeline.run(frames()):
-        dispatcher.dispatch(outcome)
-        watch.take(outcome, None)
-        watch.look(dispatcher, now := outcome.issued, now)
-        notices += dispatcher.review(now)
+        dispatching.take(outcome)
         listed.update(outcome.no_fix["aircraft"].tolist())
-    events = [each.event for each in notices + dispatcher.end_events(now)]
+    events = [each.event for each in dispatching.finish()]
     opened = [each for each in events if each.state == "opened"]
     jams = [each for each in opened if each.kind == "jamming"]
     if len(outages := simulation.outages) <= 1:

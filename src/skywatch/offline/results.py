@@ -12,9 +12,8 @@ import pyarrow.parquet as pq
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.tables import track_table, verdict_table
 from skywatch.formats.alerts import alert_table, event_table
-from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.jamming import JamWatch
 from skywatch.live.delivery.regions import Regions
+from skywatch.offline.dispatching import Dispatching
 from skywatch.offline.files.overlap import ahead
 
 _GROUP_ROWS = 1 << 17
@@ -44,8 +43,7 @@ class Totals:
 def write_results(outcomes: Iterable[Outcome], folder: Path, regions: Regions | None) -> Totals:
     folder.mkdir(parents=True, exist_ok=True)
     drafts = [folder / f"{name}.parquet.partial" for name in ("verdicts", "late", "tracks")]
-    dispatcher, deliveries, notices, totals = Dispatcher(), [], [], Totals()
-    watch, now = JamWatch(), 0.0
+    dispatching, totals = Dispatching(), Totals()
     try:
         with (
             _verdict_writer(drafts[0]) as numbered,
@@ -54,11 +52,7 @@ def write_results(outcomes: Iterable[Outcome], folder: Path, regions: Regions | 
         ):
             for group in ahead(_row_groups(outcomes)):
                 for outcome in group:
-                    routes = regions.route(outcome) if regions else None
-                    deliveries += dispatcher.dispatch(outcome, routes)
-                    watch.take(outcome, routes)
-                    deliveries += watch.look(dispatcher, now := outcome.issued, now)[1]
-                    notices += dispatcher.review(now, respites=watch.respites)
+                    dispatching.take(outcome, regions.route(outcome) if regions else None)
                     totals.no_fix.update(outcome.no_fix["aircraft"].tolist())
                     totals.incidents += sum(each.state == "opened" for each in outcome.incidents)
                 if points := track_table(*group):
@@ -70,11 +64,11 @@ def write_results(outcomes: Iterable[Outcome], folder: Path, regions: Regions | 
                     late.write_table(table.filter(table["seq"].is_null()))
                     table = table.filter(table["seq"].is_valid())
                 numbered.write_table(table)
-        notices += dispatcher.end_events(now)
+        notices = dispatching.finish()
         totals.events.update(
             n.event.kind for n in notices if n.event.state == "opened" and not n.repeat
         )
-        alerts = alert_table(deliveries, operators=regions is not None)
+        alerts = alert_table(dispatching.deliveries, operators=regions is not None)
         pq.write_table(alerts, folder / "alerts.parquet")
         pq.write_table(event_table(notices), folder / "area_events.parquet")
         for draft in drafts:
