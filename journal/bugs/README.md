@@ -4,11 +4,11 @@ One file for each: how it showed, its cause, and what was tried.
 
 ## Open
 
+- [area-events-misgroup](area-events-misgroup.md): Area events left out part of a small attack
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
 - [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened, and no old gaps
-- [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forget who was listening, and who was counted
-- [damaged-index-changes-alerts](damaged-index-changes-alerts.md): One flipped bit in a gateway's index changed its alerts
+- [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forgot who was listening, and who was counted
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
@@ -32,14 +32,11 @@ One file for each: how it showed, its cause, and what was tried.
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
-- [new-engine-repeats-point](new-engine-repeats-point.md): A change of engine repeated a track point
-- [new-writer-misses-points](new-writer-misses-points.md): A new writer's first track points missed an incident's distant operators
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [receipts-before-slices](receipts-before-slices.md): A dying ingest node's last entry reaches scorers 6 s late
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
-- [region-change-misroutes](region-change-misroutes.md): After a region changed, revisions and `lost` went to the wrong operator
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for half an hour is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
@@ -70,7 +67,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [after-ignored-with-cursor](after-ignored-with-cursor.md): `Client.alerts` ignored `after` when it had a cursor file
 - [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 - [alerts-ok-while-behind](alerts-ok-while-behind.md): The alert stream said `: ok` while a scorer was far behind
-- [area-events-misgroup](area-events-misgroup.md): Area events left out part of a small attack
 - [asterix-refuses-broadcast](asterix-refuses-broadcast.md): `asterix` said only "Permission denied" for a broadcast address
 - [asterix-silent-after-fast-clock](asterix-silent-after-fast-clock.md): `asterix` could go silent for good, and never said that it was not heard
 - [asterix-silent-after-outage](asterix-silent-after-outage.md): After an outage, `asterix` fetched verdicts only to drop them
@@ -122,6 +118,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [cut-off-machine-removed-unasked](cut-off-machine-removed-unasked.md): `machines remove` and `replace` gave up, unasked, all that a cut-off machine held
 - [damaged-backup-passes](damaged-backup-passes.md): `backup` and `restore` passed a damaged backup
 - [damaged-group-never-mended](damaged-group-never-mended.md): A Raft group that had lost its name was never mended
+- [damaged-index-changes-alerts](damaged-index-changes-alerts.md): One flipped bit in a gateway's index changed its alerts
 - [damaged-leader-stalls-copy](damaged-leader-stalls-copy.md): A damaged leader could stall the mending of another replica for good
 - [damaged-parcel-crash-loop](damaged-parcel-crash-loop.md): One bit in a held file crashed an ingest node for ever
 - [damaged-spool-stops-feeder](damaged-spool-stops-feeder.md): One bad block in the spool stopped `skywatch feed` for good
@@ -150,6 +147,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [event-counts](event-counts.md): An event's count and offset were false
 - [event-export-omits-incidents](event-export-omits-incidents.md): An event's export left out the incidents of an older one that had merged into it
 - [event-lists-strangers](event-lists-strangers.md): An event's page listed every aircraft with no fix
+- [event-outlasts-its-incidents](event-outlasts-its-incidents.md): An event stayed open after its last incident had closed
 - [event-swallows-older-spoof](event-swallows-older-spoof.md): An event took in an older spoof
 - [evidence-crowd-all-fail](evidence-crowd-all-fail.md): Many evidence queries at once all failed, with the wrong cause
 - [evidence-cut-by-delay](evidence-cut-by-delay.md): Delayed verdicts were missing from evidence that said it was complete
@@ -257,6 +255,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [lost-waits-for-settling](lost-waits-for-settling.md): `lost` waits for a backlog's message to settle
 - [lost-wrong-or-missing](lost-wrong-or-missing.md): `lost` came for an aircraft that was heard, and late verdicts left out its incident
 - [machines-outage-hides-spoof](machines-outage-hides-spoof.md): A spoof that came and went while two machines were down was never alerted
+- [mark-covers-unseen-renewal](mark-covers-unseen-renewal.md): A mark on several incidents covered a renewal that nobody had seen
 - [mark-hides-new-spoof](mark-hides-new-spoof.md): A mark hid a new, far larger spoof of the same aircraft
 - [mark-hides-regrown-spoof](mark-hides-regrown-spoof.md): A mark hid a far larger spoof, if the incident had once been that large
 - [marks-vanish](marks-vanish.md): Marks vanished when an incident closed
@@ -276,7 +275,9 @@ One file for each: how it showed, its cause, and what was tried.
 - [near-images-convict](near-images-convict.md): A list of sites that are all a few hundred kilometres out convicts honest aircraft
 - [near-swapped-sites-convict](near-swapped-sites-convict.md): Swapped sites that are only a few hundred kilometres out convict honest aircraft
 - [new-engine-misses-jump](new-engine-misses-jump.md): A jump just as a shard changes engine is missed, if no clocks time it
+- [new-engine-repeats-point](new-engine-repeats-point.md): A change of engine repeated a track point
 - [new-secret-stops-area-events](new-secret-stops-area-events.md): A new secret stopped a webhook's area events
+- [new-writer-misses-points](new-writer-misses-points.md): A new writer's first track points missed an incident's distant operators
 - [newcomer-outvotes-proven](newcomer-outvotes-proven.md): A receiver on probation got proven receivers' messages outvoted
 - [newcomers-hide-frames](newcomers-hide-frames.md): Receivers on probation hid a callsign, and a jammed aircraft
 - [next-beat-repeat-unwitnessed](next-beat-repeat-unwitnessed.md): A position that was repeated on the very next beat lost its witnesses
@@ -285,6 +286,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [no-fix-keeps-old-callsign](no-fix-keeps-old-callsign.md): An aircraft with no fix kept its old callsign
 - [node-stays-out](node-stays-out.md): `partial` outlasted a removed machine, and a cut-off node stayed without feeders
 - [noise-restores-coverage](noise-restores-coverage.md): Noise from receivers with no antenna ended a gap as `restored`
+- [notes-overwrite-each-other](notes-overwrite-each-other.md): Two consoles' notes overwrote each other
 - [old-backlog-second-seq](old-backlog-second-seq.md): A copy over ten minutes late took a second seq
 - [old-event-mark-vanishes](old-event-mark-vanishes.md): A mark on a past area event was answered 200, and never showed
 - [old-positions-false-incidents](old-positions-false-incidents.md): Honest positions 1.2 to 1.75 s old, on an airway off a coast, opened incidents
@@ -326,6 +328,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [reconnect-ends-quarantine](reconnect-ends-quarantine.md): Reconnecting ended a quarantine
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [redial-merges-steady-levels](redial-merges-steady-levels.md): `export` dropped and misdated receptions after a feeder with no counter redialled
+- [region-change-misroutes](region-change-misroutes.md): After a region changed, revisions and `lost` went to the wrong operator
 - [relay-waits-for-others-backlog](relay-waits-for-others-backlog.md): A live `skywatch feed` waited for other feeders' backlogs
 - [relearned-clocks-convict](relearned-clocks-convict.md): Clocks learned afresh amid spoofing gave 15 false incidents
 - [relisted-hub-member-unjudged](relisted-hub-member-unjudged.md): A hub's receiver that was listed again during a pause went unjudged
@@ -343,6 +346,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [replace-takes-last-scorer](replace-takes-last-scorer.md): `machines replace` of a healed machine took running nodes to one that had not started
 - [replay-waits-on-frozen-gateway](replay-waits-on-frozen-gateway.md): The client waited 135 s for a replay from a frozen gateway
 - [report-disagrees](report-disagrees.md): A report disagreed with its own rows and with its event's page
+- [report-gives-old-level](report-gives-old-level.md): A report gave a flight's level from before the jam
 - [reshard-has-no-limit](reshard-has-no-limit.md): `reshard` took any number
 - [restart-enrols-revoked-uuid](restart-enrols-revoked-uuid.md): A restart of `up` enrolled a revoked UUID again
 - [restart-merges-repeats](restart-merges-repeats.md): After an ingest node restarts, `export` can merge two receptions of the same bytes
@@ -464,6 +468,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [upgrade-keeps-authority-key](upgrade-keeps-authority-key.md): A removed machine's certificate outlived an upgrade
 - [upgrade-leaves-incident-open](upgrade-leaves-incident-open.md): After an upgrade, an incident that was clearing stayed open
 - [upgrade-mixes-formats](upgrade-mixes-formats.md): Formats changed after 2335af33 with no new edition or engine
+- [upgrade-unplaces-jammed](upgrade-unplaces-jammed.md): A change of engine forgot when and where each fix was lost
 - [waiting-copy-lost](waiting-copy-lost.md): A crash can cost more than the last second of what one connection alone brought
 - [watch-skips-alerts-on-reconnect](watch-skips-alerts-on-reconnect.md): `watch` lost alerts if it reconnected before its first
 - [weak-transmitter-convicted](weak-transmitter-convicted.md): Without clocks, an honest aircraft with a weak transmitter got an incident
@@ -476,6 +481,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [webhook-removed-still-posted](webhook-removed-still-posted.md): A removed webhook was posted later alerts
 - [whole-second-times-hide-jumps](whole-second-times-hide-jumps.md): With no counters, times in whole seconds hid jumps
 - [wide-box-inside-out](wide-box-inside-out.md): A box from -120° to 120° was read as the Pacific
+- [wide-jam-told-twice](wide-jam-told-twice.md): One jammer over thin traffic was told as two events
 - [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 - [wrong-height-nothing-to-fix](wrong-height-nothing-to-fix.md): A height that was kilometres out got "There is nothing to fix"
 - [wrong-heights-convict](wrong-heights-convict.md): In a high city, receivers listed at the wrong height opened incidents on honest aircraft

@@ -26,7 +26,7 @@ first grows, and once when its jamming begins to spoof. A member that is later s
 **Price.** We reversed the judgement above. An unrelated small spoof that joins an acknowledged jam of drag-offs is named on its card and has its own alerts, but does not alarm on the console.
 
 **It came back.** A later independent test saw one member that tripled its offset, just by flying on, lapse the event's mark. Now only jamming that begins to spoof does, and the strip and card say so.
-In exchange a member alarms by itself if it strays (`strays.js`): by the 0.3 radians of the table above, or by being over three times as far out as the median member, and 20 km more.
+In exchange a member alarms by itself if it [strays](event-swallows-spoof.md).
 The test's last step had expected any renewed member to alarm, which is this bug. It now expects quiet, and then an alarm once that member is sent far away.
 
 **Tests.** `test_an_acknowledged_jam_is_quiet_as_more_aircraft_join` in tests/live/console/test_truth.py, and `test_an_event_that_keeps_growing_stays_acknowledged` in test_jamming.py beside it.

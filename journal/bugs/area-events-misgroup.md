@@ -19,7 +19,9 @@ We dispatched the alerts of five worlds of each kind again, thinned by address. 
 These are the seeds that we chose on. The third row was our wrong guess: a frozen aircraft has no true position yet, so it is not known to be
 under 10 km out.
 
-An attack on six aircraft can still be split, as they are hundreds of kilometres apart. At 45 unrelated attacks a minute, 7% of them fall
+Two that were seen to freeze in one instant are now linked too.
+
+**Open,** with a test that is expected to fail. An attack on six aircraft can still be split, as they are hundreds of kilometres apart. At 45 unrelated attacks a minute, 7% of them fall
 together by chance.
 
 Tests: tests/live/delivery/test_area_events.py.

@@ -19,8 +19,24 @@ kept all.
 **A test changed.** One had a sharply placed, unrelated spoof join a burst, which is this bug. Its newcomer
 now has no true position.
 
-**Open**, with a test that is expected to fail. A small spoof just after a jam of drag-offs still joins it, as does one with no clocks after a jam
-by one offset. It is named on the card, and alarms under a marked event only if it [strays](acknowledged-jam-alarms.md).
+**What that left** was far more than we had thought. Among 25 unrelated attacks a minute, small spoofs chained into a jam of drags, freezes or small jumps by the burst's 40 s.
+The console alarmed only for a member that it could show to differ, by bearing or by distance.
 
-**Test.** `test_a_new_spoof_where_a_jam_was_acknowledged_has_its_own_card` in
-tests/live/console/test_truth.py. The rule is in tests/live/delivery/test_area_events.py.
+**Second fix.** The burden of proof is reversed, and the rule is in one place, `manners.py`. Most of an event's incidents share a manner: one place, frozen, or one bearing and distance at each time.
+One that is known to differ cannot join an event of eight, unless it began within 5 s. A member is listed in `strays`, and alarms, unless it shares the manner, or began with the rest and is not known to differ.
+
+We simulated nine kinds of jam on three fresh seeds, with 120 receivers and 350 aircraft for 300 s, and took each event as acknowledged 5 s after its notice. The old console's rule was rewritten in Python for this.
+
+| | before | after |
+| --- | --- | --- |
+| of 1,651 unrelated incidents, in the jam's event | 260 | 119 |
+| of those, never an alarm | 175 | 9 |
+| of the jam's 1,150, in its largest event | 1,134 | 1,133 |
+| of those, at some time an alarm | 0 | 25 |
+
+**Wrong guess.** We first read a drag's usual distance off between its members' first and latest alerts. The newest alert always lies beyond those, so 64 of 157 true members alarmed. It now goes by their rate.
+
+**Open.** A spoof within about 9° and 30% of the event's offset, or frozen like the rest, still hides in it.
+
+**Tests.** `test_a_new_spoof_where_a_jam_was_acknowledged_has_its_own_card` in tests/live/console/test_truth.py. In tests/live/delivery/test_area_events.py,
+`test_an_event_does_not_speak_for_another_spoof`, and the last, which is expected to fail.

@@ -45,6 +45,11 @@ They skip only if the two leaps end within a few thousand of each other.
 A cluster that an earlier release restored made no leap. It still refuses a later number that comes with the old stream's name. One that comes with no name is now believed, so
 a program that has not connected since such a restore must be reset by hand.
 
+## Closed twice
+
+An independent check saw eight incidents closed twice after restores. A cluster's own log never does that: a dispatcher drops a closing of what is not open. But a restored cluster closes what its backup left open,
+though the old one may have done so since. The backup is the same if the old cluster died first, and then silence would leave the incident open for ever. So the repeat is the safe answer.
+
 **The cost.** `seq` no longer fits 32 bits on a restored cluster.
 
 Tests: tests/live/gateway/test_restores.py, and those about leaps in tests/cluster/test_backups.py and tests/live/delivery/test_webhooks.py.

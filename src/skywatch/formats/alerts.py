@@ -85,6 +85,7 @@ class Jam(msgspec.Struct, frozen=True, kw_only=True):
     merged_into: str | None = None
     quorum: float = 0.0  # more aircraft than this must be heard there to show that it has stopped
     calm: float | None = None  # when they were
+    released: float | None = None  # when several there recovered at once, with no loss since
 
 
 class Notice(msgspec.Struct, frozen=True):

@@ -3,10 +3,12 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.base.packing import pack, unpack
+from skywatch.core.engine.judging.reasons import EVIDENCE, Reason
 from skywatch.core.engine.outcome import Verdict
 from skywatch.formats.alerts import event_table
 from skywatch.formats.steps import Position, Step
 from skywatch.live.delivery.dispatch import Dispatcher
+from skywatch.live.delivery.manners import strays
 from skywatch.live.delivery.respites import Respites
 from skywatch.live.delivery.steps import advance
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, outcome, verdict
@@ -275,9 +277,77 @@ def test_a_far_spoof_that_its_hearers_no_longer_find_is_over_uncleared(km, witne
     assert run.at(91) == [("ended", {"west": 2})] * ends
 
 
-@pytest.mark.xfail(reason="event-swallows-spoof", strict=True, raises=AssertionError)
 def test_a_small_spoof_on_another_bearing_does_not_join_a_jam_of_drag_offs():
     run = Run()
     run.at(0, *ring(12, "opened", at=lambda p: (p[0] + 0.05, p[1])))
     run.at(60, change(99, "opened", WEST, at=(49.95, 5.0)))
     assert run.events()[-1] is None
+
+
+FROZEN = {"evidence": EVIDENCE[Reason.FROZEN].finding}
+
+
+def any_way(at):
+    return at[0] + 0.05 * float(np.sin(99 * at[1])), at[1] + 0.07 * float(np.cos(99 * at[1]))
+
+
+@pytest.mark.parametrize(
+    ("sent", "fields", "claim", "own_fields", "after_s"),
+    [
+        pytest.param(lambda _: AIRPORT, {}, EAST, {}, 2, id="elsewhere, in the same burst"),
+        pytest.param(lambda p: (p[0] + 0.03, p[1]), {}, (50.08, 5), {}, 20, id="further"),
+        pytest.param(any_way, FROZEN, (50.05, 5), {}, 20, id="not frozen"),
+        pytest.param(any_way, {}, (50.05, 5), {}, 60, id="later, where there is no one manner"),
+        pytest.param(
+            lambda p: (p[0] + 2, p[1]), {}, EAST, {"true_radius_km": None}, 40, id="unplaced"
+        ),
+    ],
+)
+def test_an_event_does_not_speak_for_another_spoof(sent, fields, claim, own_fields, after_s):
+    run, other = Run(), replace(change(99, "opened", WEST, at=claim), **own_fields)
+    run.at(0, *(replace(each, **fields) for each in ring(12, "opened", at=sent)))
+    run.at(after_s, other)
+    members = [each for each in run.state.incidents() if each.latest.area_event]
+    assert strays(members) == [other.incident] * (len(members) - 12)
+
+
+def test_the_incidents_of_a_shard_that_stalled_through_an_attack_join_its_event():
+    run = Run()
+    run.at(0, *ring(5, "opened"))
+    run.at(5)
+    cleared = [replace(each, spoofed_until=BEGAN + 20) for each in ring(5, "closed")]
+    assert run.at(50, *cleared, behind_s=55) == []
+    held = outcome(changes=[change(99, "opened", WEST, at=AIRPORT)], issued=BEGAN + 60)
+    run.state.dispatch(held)
+    assert set(run.events()) == {run.notices[0].event.area_event}
+
+
+def test_an_event_ends_when_its_last_incident_is_given_up():
+    run, (silent, cleared) = Run(), ring(2, "closed")
+    run.at(0, *ring(2, "opened"))
+    run.at(5)
+    assert run.at(500, cleared) == []
+    run.at(1800, replace(silent, ending="unheard", spoofed_until=BEGAN))
+    assert run.notices[-1].event.ending == "unheard"
+
+
+def test_two_aircraft_that_freeze_in_one_instant_are_an_event():
+    run = Run()
+    run.at(0, *(replace(each, **FROZEN) for each in ring(2, "opened", at=any_way)))
+    assert None not in run.events()
+
+
+@pytest.mark.xfail(reason="area-events-misgroup", strict=True, raises=AssertionError)
+def test_a_few_drags_on_both_sides_of_a_spoofer_are_one_event():
+    run = Run()
+    for n, lon in enumerate((1, 2, 9)):
+        run.at(20 * n, change(n + 1, "opened", (50, lon), at=(50.05, lon)))
+    assert None not in run.events()
+
+
+@pytest.mark.xfail(reason="event-swallows-spoof", strict=True, raises=AssertionError)
+def test_a_spoof_that_is_nearly_but_not_quite_an_events_strays():
+    run = Run()
+    run.at(0, *ring(12, "opened", at=lambda p: (p[0] + 0.05, p[1])))
+    run.at(20, replace(change(99, "opened", WEST, at=(50.06, 5.0)), true_radius_km=0.1))
+    assert run.events()[-1] is None or strays(run.state.incidents())

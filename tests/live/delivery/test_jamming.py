@@ -242,3 +242,29 @@ def test_jamming_of_other_aircraft_is_no_part_of_an_event_that_has_gone_unheard(
     first, second = (notice.event for notice in sky.notices)
     assert first.area_event != second.area_event
     assert (second.state, second.spoofed_from) == ("opened", BEGAN + 240)
+
+
+@pytest.mark.parametrize("has_stopped", [True, False])
+def test_a_jammer_that_frees_half_at_once_may_have_stopped_or_only_weakened(has_stopped):
+    """The two skies are the same until the rest have flown out, so it goes on until then."""
+    sky = Sky()
+    sky.lose(30, lat_per_s=0.002)
+    sky.run(30)
+    sky.listed[0]["regained"][:15], freed = True, sky.now
+    sky.fixed = join([with_fix(25), with_fix(15, first=0x100)], FIXED)
+    sky.listed[0]["route_true_lat"] = 53
+    sky.run(300)
+    assert sky.told() == [OPENED]
+    sky.lose(0 if has_stopped else 25)
+    sky.run(900)
+    assert sky.told() == [OPENED, ENDED][: 1 + has_stopped]
+    if has_stopped:
+        assert sky.notices[-1].event.spoofed_until == pytest.approx(freed, abs=2)
+
+
+def test_aircraft_that_lose_their_fix_at_once_on_both_sides_of_a_jammer_are_one_event():
+    sky = Sky(with_fix(900, (50, 7.5)))
+    sky.lose(5)
+    sky.lose(5, centre=(50, 9.9))
+    sky.run(10)
+    assert sky.told() == [OPENED] and sky.notices[0].event.no_fix_count == 10

@@ -10,6 +10,7 @@ from skywatch.cluster import edits
 from skywatch.live.gateway import sending
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.index import Index
+from tests.live.delivery.outcomes import change
 from tests.live.gateway.rig import Stream, until
 from tests.live.gateway.test_resuming import status_of
 from tests.live.gateway.test_streams import open_incidents
@@ -106,3 +107,19 @@ async def test_a_cluster_that_an_earlier_release_restored_refuses_the_old_stream
     old, new = "cafe0123/west", gateway.app[GATEWAY].stream_name("west")
     for last, stream, status in [(2, old, 200), (3, old, 400), (3, new, 200)]:
         assert await status_of(gateway, "alerts", last, Skywatch_Stream=stream) == status
+
+
+async def test_a_restored_cluster_closes_just_the_incidents_that_its_backup_left_open(rig):
+    """It cannot tell whether the old cluster went on to close them, or died first."""
+    gateway = await rig.gateway()
+    first, second, third = (change(n, "opened", (35 + 7 * n, 5)) for n in (1, 2, 3))
+    closings = [replace(each, state="closed") for each in (first, second)]
+    await rig.shards[0].say(changes=[first, second, closings[0]])
+    await until(lambda: gateway.app[GATEWAY].alerts.last_seq("west") == 3)
+    await restore(rig, gateway, LEAP)
+    await rig.shards[0].say(changes=[*closings, *closings, third])
+    for last in 3, 4:
+        stream = await Stream.open(gateway, "alerts", last)
+        for incident, state in (second.incident, "closed"), (third.incident, "opened"):
+            alert = (await stream.next("alert")).data
+            assert (alert["incident"], alert["state"]) == (incident, state)

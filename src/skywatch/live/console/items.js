@@ -1,6 +1,5 @@
 // What the list is made of: an area event is one item, however many aircraft it holds.
 
-import { straysFrom } from "./strays.js";
 import { STANDS_S } from "./traffic.js";
 
 const QUIET_S = 90; // a suspect aircraft has an alert each minute
@@ -79,12 +78,12 @@ export function unseen(items) {
     .sort((a, b) => b.began - a.began || a.incident.localeCompare(b.incident));
 }
 
-/** The items that need a person. An event is one alarm, and its mark speaks for its aircraft. */
+/** The items that need a person. An event is one alarm, and its mark speaks for all but its strays. */
 export function alarming(items) {
   const alarms = items.flatMap((item) => {
     const [{ event, gap }, fresh] = [item, unseen([item])];
     if (gap) return gap.mark ? [] : [item];
-    if (event?.mark) return fresh.filter(straysFrom(item)).map(alone);
+    if (event?.mark) return fresh.filter((each) => event.strays?.includes(each.incident)).map(alone);
     return fresh.length || isJamming(event) ? [item] : [];
   });
   return alarms.sort((a, b) => !a.event - !b.event || !a.gap - !b.gap || began(b) - began(a));

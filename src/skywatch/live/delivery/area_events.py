@@ -73,6 +73,8 @@ class Event(msgspec.Struct):
         calm = self.jam and self.jam.calm
         if self.last_seen >= judged - QUIET_S or (calm and calm >= judged - _CALM_S):
             return False
+        if not (self.open or self.jam):
+            return judged >= self.spoofed_until  # a shard that is behind may have more of it
         is_given_up = max(self.last_seen, self.spoofed_until) < judged - UNHEARD_S
         return is_given_up or self.has_recovered(freed)
 
@@ -106,6 +108,12 @@ class AreaEvents(msgspec.Struct):
         been announced, and otherwise the largest, so that few incidents are renamed.
         """
         before = {member: name for name, event in self.events.items() for member in event.open}
+        closed = {
+            name: event
+            for name, story in stories.items()
+            if story.latest.state == "closed" and (event := story.latest.area_event)
+        }
+        before |= {name: self.heir(event) for name, event in closed.items()}
         after: dict[str, str] = {}
         for group in linked(stories, before, moved):
             if met := [before[member] for member in group if member in before]:
@@ -114,7 +122,7 @@ class AreaEvents(msgspec.Struct):
                 founder = next(moved[member] for member in group if member in moved)
                 event = f"area-{founder.aircraft}-{int(founder.issued)}"
             after |= {member: event for member in group if before.get(member) != event}
-        return after
+        return {member: event for member, event in after.items() if member not in closed}
 
     def review(
         self,

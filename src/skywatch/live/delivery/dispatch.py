@@ -129,16 +129,24 @@ class Dispatcher(msgspec.Struct):
 
     def _events(self, changes: list[IncidentChange]) -> dict[str, str]:
         """The new event of each incident whose event these changes alter."""
-        stories: dict[str, Story] = dict(self.open)
         moved = {
             change.incident: Alert.of(change, None)
             for change in changes
             if change.incident not in self.closed
             and change.state == ("updated" if change.incident in self.open else "opened")
         }
+        if not moved:
+            return {}
+        since = min(alert.time for alert in moved.values())  # long ago, if their shard is behind
+        stories = dict[str, Story](self.open) | {
+            name: each
+            for name, each in self.closed.items()
+            if each.latest.time > since
+            and self.areas.going_on(self.areas.heir(each.latest.area_event or ""))
+        }
         for name, alert in moved.items():
             stories[name] = Story(self.open[name].opened if name in self.open else alert, alert)
-        return self.areas.regroup(stories, moved) if moved else {}
+        return self.areas.regroup(stories, moved)
 
     def _audience(self, alert: Alert, audiences: dict[str, set[str]]) -> Iterable[str]:
         if alert.state == "opened":

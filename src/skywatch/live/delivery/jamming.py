@@ -17,9 +17,10 @@ from skywatch.core.engine.outcome import Outcome
 from skywatch.formats.alerts import Delivery, Jam
 from skywatch.formats.routes import Routes
 from skywatch.live.delivery.area_events import REMEMBER_ENDED_S, AreaEvents, Event
-from skywatch.live.delivery.areas import BURST_S, NEAR_KM, QUIET_S, REACH_KM
+from skywatch.live.delivery.areas import NEAR_KM, QUIET_S, REACH_KM
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.fixes import FEWEST, Fixes, Scene
+from skywatch.live.delivery.manners import BURST_S
 from skywatch.live.delivery.recovery import RECOUNTED_S, Area
 from skywatch.live.delivery.respites import Respites
 from skywatch.live.delivery.stories import circle, heard, length, points
@@ -66,10 +67,11 @@ class JamWatch(Fixes):
             area = Area(self, event, jam, scene, members)
             news = _renewed(scene, event, jam, members, now)
             if news and (news.aircraft or not area.is_left_behind()):
-                yield replace(news, quorum=area.quorum(now))
+                yield replace(news, quorum=area.quorum(now), released=area.released())
             elif not jam.calm and judged > jam.until + RECOUNTED_S and area.is_heard():
                 ends = (time for time in area.regained.values() if time < jam.until + RECOUNTED_S)
-                yield replace(jam, issued=now, calm=judged, until=round(max([jam.until, *ends]), 3))
+                until = area.released() or round(max([jam.until, *ends]), 3)
+                yield replace(jam, issued=now, calm=judged, until=until)
         if free.sum() >= FEWEST:
             free &= ~_left_over(scene, areas, now)
         if len(founders := self._crowd(scene, free, now)) >= FEWEST:
@@ -99,6 +101,8 @@ def _belong(scene: Scene, event: Event, jam: Jam, judged: float) -> Array:
     outside_km = beyond_km(jam, scene.struck)
     is_known = np.array([name in event.no_fix for name in scene.names], bool)
     is_near = outside_km <= np.where(scene.rows["lost_there"], MARGIN_KM, NEAR_KM)
+    at_once = scene.rows["lost_there"] & (abs(scene.rows["since"] - jam.since) <= BURST_S)
+    is_near |= at_once & (outside_km + jam.radius_km <= REACH_KM)
     is_new = scene.rows["since"] >= jam.since - BURST_S
     is_known &= outside_km <= REACH_KM
     # After a silence, only its own aircraft show that it is the same jammer.
@@ -157,7 +161,8 @@ def _next_merger(areas: AreaEvents, judged: float) -> Jam | None:
     jams = [jam for _, jam in areas.jams() if jam.until >= judged - QUIET_S]
     for place, jam in enumerate(jams):
         for older in jams[:place]:
-            if beyond_km(older, points([(jam.lat, jam.lon)])) <= jam.radius_km + MARGIN_KM:
+            gap_km = beyond_km(older, points([(jam.lat, jam.lon)])) - jam.radius_km
+            if gap_km <= (NEAR_KM if abs(jam.since - older.since) <= BURST_S else MARGIN_KM):
                 return replace(jam, merged_into=older.area_event)
     return None
 

@@ -14,6 +14,7 @@ from skywatch.core.engine.tracking.no_fix import STANDS_S
 from skywatch.formats.alerts import Jam
 from skywatch.live.delivery.area_events import Event
 from skywatch.live.delivery.fixes import FEWEST, Fixes, Scene
+from skywatch.live.delivery.manners import BURST_S
 from skywatch.live.delivery.stories import length, points
 
 RECOUNTED_S: Final = 25.0
@@ -47,6 +48,17 @@ class Area:
         if crossing >= FEWEST:
             return False
         return len(self._with_fix) >= max(FEWEST, 2 * crossing) and self._has_any_recovered
+
+    def released(self) -> float | None:
+        """For a `Jam`: when the jammer will have stopped, if it turns out to be left behind."""
+        rows, times = self._scene.rows[self._members], self.regained
+        recovered = np.array([times[each] for each in self._with_fix if each in times])
+        newest = float(recovered.max(initial=0.0))
+        is_sudden = (recovered > newest - BURST_S).sum() >= max(2, self._without_fix / 2)
+        along = (time for time in times.values() if time <= newest + BURST_S)
+        time = round(max(along), 3) if is_sudden else self._jam.released
+        last_change = max(rows["since"].max(initial=0.0), newest - BURST_S)
+        return time if time and time > last_change else None
 
     def is_heard(self) -> bool:
         """About as well as while it was jammed, so that jamming would still be found."""

@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 
 from skywatch.formats.alerts import AreaEvent
 from skywatch.live.delivery.flights import alerted
+from skywatch.live.delivery.manners import strays
 from skywatch.live.delivery.stories import Story, summarise
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, read_query
@@ -108,10 +109,14 @@ async def _find(
 
 
 def _marked(gateway: Gateway, operator: str, event: AreaEvent) -> dict[str, Any]:
-    going_on = gateway.alerts.state.areas.going_on(event.area_event)
+    state, name = gateway.alerts.state, event.area_event
+    going_on = state.areas.going_on(name)
+    members = [each for each in state.incidents() if each.latest.area_event == name]
+    own = {each.opened.incident for each in members if operator in each.operators}
     return asdict(event) | {
-        **gateway.marks.told(operator, event.area_event, event.renewed),
+        **gateway.marks.told(operator, name, event.renewed),
         "announced": not going_on or operator in (going_on.told or ()),
+        "strays": sorted(own.intersection(strays(members))),
     }
 
 
