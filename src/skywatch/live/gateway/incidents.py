@@ -21,8 +21,8 @@ from skywatch.live.gateway.gateway import (
 )
 from skywatch.live.gateway.history import AlertTables, Search
 from skywatch.live.gateway.index import INDEX
-from skywatch.live.gateway.queue import QUEUED_S, Queue
 from skywatch.live.gateway.marks import Made, Marking, OtherNote
+from skywatch.live.gateway.queue import QUEUED_S, Queue
 
 INCIDENT = r"/v1/incidents/{incident:[0-9a-f]{6}-[0-9]{1,10}}"
 GEOJSON = r"{geojson:(\.geojson)?}"
