@@ -260,6 +260,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [mark-hides-regrown-spoof](mark-hides-regrown-spoof.md): A mark hid a far larger spoof, if the incident had once been that large
 - [marks-vanish](marks-vanish.md): Marks vanished when an incident closed
 - [mended-backup-two-keys](mended-backup-two-keys.md): A mended backup was sealed to two keys, and neither opened it
+- [merged-event-never-announced](merged-event-never-announced.md): An operator's incident was in an event of which it got no notice
 - [merged-event-starts-late](merged-event-starts-late.md): Jamming that took in an event of spoofing lost its start
 - [merged-events-miscount](merged-events-miscount.md): After two area events merged, the counts of both were wrong
 - [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
@@ -268,6 +269,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [missing-spool-files-stall-feeder](missing-spool-files-stall-feeder.md): Each deleted spool file held up live frames for 30 s
 - [mlat-results-convict-jammed](mlat-results-convict-jammed.md): Looped-back MLAT results got honest jammed aircraft incidents
 - [model-folder-copied-whole](model-folder-copied-whole.md): `--model` copied every file in the model's folder to every machine
+- [moved-gap-untold](moved-gap-untold.md): An outage that moved was never told
 - [moved-receiver](moved-receiver.md): Correcting a receiver's site recorded some receptions twice
 - [moved-replica-lets-old-disk-in](moved-replica-lets-old-disk-in.md): A replica that had moved away let an old disk past the gate
 - [namesake-taken-for-segment](namesake-taken-for-segment.md): Another history's folder of the same name was taken for a segment

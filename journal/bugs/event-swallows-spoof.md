@@ -39,4 +39,4 @@ We simulated nine kinds of jam on three fresh seeds, with 120 receivers and 350 
 **Open.** A spoof within about 9° and 30% of the event's offset, or frozen like the rest, still hides in it.
 
 **Tests.** `test_a_new_spoof_where_a_jam_was_acknowledged_has_its_own_card` in tests/live/console/test_truth.py. In tests/live/delivery/test_area_events.py,
-`test_an_event_does_not_speak_for_another_spoof`, and the last, which is expected to fail.
+`test_an_event_does_not_speak_for_another_spoof`, and `test_a_spoof_that_is_nearly_but_not_quite_an_events_strays`, which is expected to fail.

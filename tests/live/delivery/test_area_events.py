@@ -351,3 +351,16 @@ def test_a_spoof_that_is_nearly_but_not_quite_an_events_strays():
     run.at(0, *ring(12, "opened", at=lambda p: (p[0] + 0.05, p[1])))
     run.at(20, replace(change(99, "opened", WEST, at=(50.06, 5.0)), true_radius_km=0.1))
     assert run.events()[-1] is None or strays(run.state.incidents())
+
+
+@pytest.mark.parametrize("merged_s", [3, 30])
+def test_an_operator_whose_incident_closed_before_a_merger_is_told_of_the_heir(merged_s):
+    run, eastern = Run(), change(20, "opened", (50, 10.5), at=AIRPORT)
+    run.at(0, *ring(5, "opened", (50, 1)))
+    run.at(1, change(10, "opened", (50, 9.5), at=AIRPORT), eastern)
+    run.at(1, verdicts=[verdict(20, EAST, began=BEGAN)])
+    run.at(merged_s - 1, replace(eastern, state="closed"))
+    run.at(merged_s, change(99, "opened", (50, 5), at=AIRPORT))
+    run.at(40)
+    heir = run.events()[-1]
+    assert [n.event.state for n in run.notices if "east" in n.seqs and n.event.area_event == heir]

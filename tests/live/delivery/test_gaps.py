@@ -58,3 +58,19 @@ def test_a_gap_across_the_antimeridian_is_one():
     (opened,) = Watch([operator("all", -180, -90, 180, 90)], pacific).after(beyond(250, 50, 10))
     assert abs(opened["lon"]) > 179
     assert opened["radius_km"] < 250
+
+
+def test_a_gap_that_moves_is_told_again_where_it_now_is():
+    watch = Watch()
+    (opened,) = watch.after(beyond(230, 50, 4))
+    (moved,) = watch.after(beyond(230, 50, 6), now=1100.0)
+    assert (moved["gap"], moved["renewed"]) == (opened["gap"], 1100) and moved["lon"] > 5.5
+    assert not watch.after(beyond(230, 50, 6))
+
+
+def test_a_gap_that_has_left_the_region_is_not_called_restored():
+    watch = Watch()
+    assert watch.after(beyond(200, *WEST))
+    watch.operators = [operator("west", 0, 44, 10, 46)]
+    (ended,) = watch.after(beyond(200, *WEST))
+    assert ended["ending"] == "lapsed"

@@ -239,6 +239,8 @@ class AreaEvents(msgspec.Struct):
             heir.spoofed_from = min(heir.spoofed_from, event.spoofed_from)
             heir.aircraft |= event.aircraft
             heir.no_fix |= event.no_fix
+            heir.operators |= event.operators
+            heir.spoofed_until = max(heir.spoofed_until, event.spoofed_until)
         # An ended event keeps only its summary, so members added since then can be dropped.
         over = Event(event.founder, summary.spoofed_from, told=event.told, ended=summary)
         self.events[summary.area_event] = over

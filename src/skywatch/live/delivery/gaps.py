@@ -1,7 +1,8 @@
 """Gaps: parts of an operator's region that have gone blind. The dispatcher's state holds them.
 
-A gap is told when it opens, when it has doubled or halved, and when it ends. It is called restored
-only once its own cells are heard again, so a calibrator that forgets what was lost cannot end it.
+A gap is told when it opens, when it has doubled, halved or spread beyond its circle, and when it
+ends. It is called restored only once its own cells are heard again, so neither a calibrator that
+forgets what was lost nor a change of regions can restore it.
 """
 
 from collections.abc import Iterable, Iterator
@@ -19,13 +20,14 @@ from skywatch.core.coverage.grades import FLOORS_FT, USUAL_S, Coverage, Grade
 from skywatch.formats.alerts import next_seqs
 from skywatch.formats.coverage import Gap, GapNotice
 from skywatch.live.delivery.region_cells import RegionCells, middles
-from skywatch.live.delivery.stories import circle, points
+from skywatch.live.delivery.stories import circle, length, points
 
 FEWEST_CELLS: Final = 5
 """Or a quarter of those that its region had. The rim of coverage comes and goes with one feeder."""
 
 _APART_KM = 150.0  # lost cells that are further apart than this are in different gaps
 _LISTED_S = 600.0  # after its end
+_OUTSIDE = 0.05  # of a gap's cells, its circle leaves out this share
 _PROBES = 100
 _STILL_BLIND = 0.1  # of a gap's probes, when it counts as restored
 
@@ -64,11 +66,11 @@ class Gaps(msgspec.Struct):
             rows = regions.rows(operator, coverage.cells)
             own = Coverage(coverage.time, coverage.cells[rows], coverage.grades[rows])
             told = [*self.of(operator.id).values()]
-            news += ((operator.id, gap) for gap in _changes(own, places[rows], told))
+            news += ((operator.id, gap) for gap in _changes(coverage, own, places[rows], told))
         return news
 
 
-def _changes(own: Coverage, places: Array, told: list[Gap]) -> Iterator[Gap]:
+def _changes(whole: Coverage, own: Coverage, places: Array, told: list[Gap]) -> Iterator[Gap]:
     lost = np.flatnonzero((own.grades == Grade.LOST).any(axis=1))
     patches, free = _patches(places[lost]), np.ones(len(lost), bool)
     fewest = np.clip(own.grades.any(axis=1).sum() / 4, 1, FEWEST_CELLS)
@@ -76,12 +78,15 @@ def _changes(own: Coverage, places: Array, told: list[Gap]) -> Iterator[Gap]:
         members = np.isin(patches, patches[np.isin(own.cells[lost], [*gap.probes])])
         ended = replace(gap, state="ended", issued=own.time)
         if members.sum() < fewest and _blind_share(own, gap) <= _STILL_BLIND:
-            yield replace(ended, ending="restored")
+            is_heard = _blind_share(whole, gap) <= _STILL_BLIND
+            yield replace(ended, ending="restored" if is_heard else "lapsed")
         elif not members.any() and own.time > gap.issued + USUAL_S:
             yield replace(ended, ending="lapsed")
         elif (rows := lost[members & free]).size:
             now = replace(_gap(own, places, rows), gap=gap.gap, state="updated", since=gap.since)
-            if now.area_km2 >= 2 * gap.area_km2 or _top(now) > _top(gap):
+            untold = length(points(places[rows]) - points([(gap.lat, gap.lon)])) > gap.radius_km
+            has_spread = untold.sum() >= _OUTSIDE * len(rows) + fewest
+            if has_spread or now.area_km2 >= 2 * gap.area_km2 or _top(now) > _top(gap):
                 yield replace(now, renewed=own.time)
             elif 2 * now.area_km2 <= gap.area_km2:
                 yield replace(now, renewed=gap.renewed)
@@ -101,7 +106,7 @@ def _patches(places: Array) -> Array:
 
 
 def _blind_share(own: Coverage, gap: Gap) -> float:
-    """Cells that have left the region count as heard."""
+    """Cells that are not on this map count as heard."""
     _, rows, probes = np.intersect1d(own.cells, [*gap.probes], True, return_indices=True)
     bands = np.array([*gap.probes.values()])[probes]
     return float((own.grades[rows, bands] <= Grade.LOST).sum() / len(gap.probes))
