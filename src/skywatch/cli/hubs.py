@@ -12,7 +12,7 @@ from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit, connect
 from skywatch.cluster.config import Config
-from skywatch.cluster.registry import Change, Registry
+from skywatch.cluster.registry import Change, Registry, uuid_digest
 from skywatch.live.ingest.enquiry import HubState, ask_nodes
 from skywatch.offline.files.receivers import read_receivers
 
@@ -47,7 +47,7 @@ def add(hub: str, file: Path, config: Config) -> None:
         )
     if nameless := [each.id for each in receivers if not each.uuid_digest]:
         click.echo(f"Not taken from {hub}, as they have no uuid: {', '.join(nameless)}.", err=True)
-    if registry.hub_of(secret) is not None:
+    if registry.sender_of(uuid_digest(secret)) is not None:
         click.echo(secret)
 
 

@@ -257,13 +257,15 @@ class Registry:
         """Whether this UUID was a receiver's, and has since been revoked or replaced."""
         return digest in self.ever_enrolled and digest not in self._rows
 
-    def hub_of(self, uuid: str) -> str | None:
-        digest = uuid_digest(uuid)
-        return next((hub.id for hub in self.hubs.values() if hub.uuid_digest == digest), None)
+    def sender_of(self, digest: bytes) -> int | str | None:
+        """The hub's id or receiver's row that a UUID with this digest names."""
+        hubs = (hub.id for hub in self.hubs.values() if hub.uuid_digest == digest)
+        return next(hubs, None) or self._rows.get(digest)
 
     def row_behind(self, hub: str, receiver_id: int) -> int | None:
         """The receiver that a hub means by this id, if it is enrolled there and not revoked."""
-        return self._rows.get(self.hubs[hub].receivers.get(source_digest(receiver_id), b""))
+        listed = self.hubs[hub].receivers if hub in self.hubs else {}
+        return self._rows.get(listed.get(source_digest(receiver_id), b""))
 
     def operator_of(self, token: str) -> Operator | None:
         """The operator that a bearer token names, unless either is unknown or revoked."""

@@ -247,34 +247,47 @@ async def test_a_node_asks_the_registry_before_it_refuses_a_uuid():
         writer.close()
 
 
-async def test_with_no_majority_to_ask_an_unknown_uuid_is_sent_on_and_its_frames_are_kept():
+async def test_with_no_majority_to_ask_an_unknown_uuid_keeps_its_connection_and_its_frames():
     async with Rig() as rig:
         newcomer = Receiver("r8", 60, 25, 0, uuid_digest(uuid_of("r8")))
         rig.registry.unread.append(Change(receivers={8: newcomer}))
         with mock.patch.object(rig.registry, "confirm", asyncio.Event().wait):
-            for name in ("r8", "stranger"):
-                reader, writer = await rig.connect(name)
-                writer.write(messages([1]))
-                await closed(reader)
-                writer.write(messages([2]))  # already on its way
-                writer.close()
+            (reader, writer), (refused, other) = [await rig.connect(n) for n in ("r8", "stranger")]
+            for serial in (1, 2):
+                for each in (writer, other):
+                    each.write(messages([serial]))
+                await asyncio.sleep(2.5)
         await until(lambda: rig.serials(8) == [1, 2], timeout_s=20)
-    assert (rig.receptions()["flags"] & (BACKLOG | EXCESS) == BACKLOG).tolist() == [True, True]
+        assert (rig.receptions()["flags"] & (BACKLOG | EXCESS) == BACKLOG).tolist() == [True, True]
+        await closed(refused)
+        assert not reader.at_eof()
+        writer.write(messages([3]))
+        await until(lambda: rig.serials(8) == [1, 2, 3], timeout_s=20)
+        writer.close()
 
 
-@pytest.mark.xfail(reason="unknown-uuid-refused-unproved", raises=AssertionError, strict=True)
-async def test_an_unknown_uuids_frames_outlive_a_stop_with_no_majority():
+@pytest.mark.parametrize("sender", ["r8", "hub"])
+@pytest.mark.parametrize("end", [Rig.stop, Rig.crash])
+async def test_a_strangers_frames_outlive_its_node_while_there_is_no_majority(end, sender):
     async with Rig() as rig:
-        newcomer = Receiver("r8", 60, 25, 0, uuid_digest(uuid_of("r8")))
-        with mock.patch.object(rig.registry, "confirm", asyncio.Event().wait):
-            reader, writer = await rig.connect("r8")
-            writer.write(messages([1]))
-            await closed(reader)
-            writer.close()
-            await rig.stop()
-        rig.registry.apply(Change(receivers={8: newcomer}))
+        folder, uuids = rig.nodes[0].data_dir, [uuid_of("r1"), uuid_of("r8")]
+        rig.registry.apply(edits.put_hub(rig.registry, "north", uuid_of("hub"), uuids[:1]))
+        rig.world.stopped |= {"b", "c"}
+        rig.registry.confirm = asyncio.Event().wait
+        await asyncio.sleep(1)
+        _, writer = await rig.connect(sender)
+        for serial in (1, 2):
+            writer.write(behind("r8", [serial]))
+            await until(lambda serial=serial: len([*folder.glob("*.doubt")]) == serial)
+        writer.close()
+        await end(rig, 0)
+        rig.world.stopped.clear()
+        rig.registry = Rig().registry  # which the first run's greeters never see
+        rig.registry.apply(Change(receivers={8: Receiver("r8", 60, 25, 0, uuid_digest(uuids[1]))}))
+        rig.registry.apply(edits.put_hub(rig.registry, "north", uuid_of("hub"), uuids))
         await rig.start()
-    assert rig.serials(8) == [1]
+        await until(lambda: not [*folder.glob("*.doubt")])
+    assert rig.serials(8) == [1, 2]
 
 
 async def test_correcting_a_site_keeps_its_connection_and_loses_nothing():

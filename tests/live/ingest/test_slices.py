@@ -165,7 +165,6 @@ def test_a_quiet_log_is_not_taken_for_a_lost_answer():
     assert simulate(scenario, 0)["whole"] == 0
 
 
-@pytest.mark.xfail(reason="receipts-before-slices", raises=TimeoutError, strict=True)
 def test_the_last_entry_of_a_writer_that_dies_comes_in_time_for_its_verdicts():
     async def scenario(world):
         world.has_every_log = False
@@ -176,7 +175,31 @@ def test_the_last_entry_of_a_writer_that_dies_comes_in_time_for_its_verdicts():
                 pass
             await asyncio.sleep(0.4)  # in which one more is committed
             writer.kill()
-            async with asyncio.timeout(4):
+            async with asyncio.timeout(3):
                 assert (await anext(entries)).number == 11
 
     simulate(scenario, 0)
+
+
+def test_a_writer_whose_answers_are_slow_is_not_taken_for_dead():
+    async def slowly(store):
+        publish = store.bus.publish
+
+        async def late(*arguments, **options):
+            await asyncio.sleep(4)
+            await publish(*arguments, **options)
+
+        async def queued(*arguments, **options):
+            queue.create_task(late(*arguments, **options))
+
+        store.bus.publish = queued
+        async with asyncio.TaskGroup() as queue:
+            await ingest(store, pause_s=0.6)
+
+    async def scenario(world):
+        world.has_every_log = False
+        world.spawn("a", slowly)
+        await asyncio.sleep(1)
+        return await read_all(world)
+
+    assert simulate(scenario, 0)["whole"] <= 10  # before its first pulse gets through

@@ -75,14 +75,16 @@ class Cutter:
         self._time = max(math.ceil(now * _STAMPS_PER_S) / _STAMPS_PER_S, self._time)
         self.dropped, self._unsure, self._parted = [], [], []
         # Those that have closed go first, so that the feeds which they leave go to open ones.
-        changed = sorted(sweep.changed, key=_IS_CLOSED, reverse=True)
+        changed = sorted(sweep.changed + self.doubted.release_named(), key=_IS_CLOSED, reverse=True)
         pieces = [piece for each in changed for piece in self._pieces_of(each)]
         frames = self._parse_pieces(pieces)
         changed += self._parted
         if released := self.doubted.release():
             frames = join([*(self._listed(*each) for each in released.items()), frames])
             changed += released
-        self._unsure += (feed for each in changed if each.is_stale for feed in each.feeds.values())
+        for stale in (each for each in changed if each.is_stale):
+            self._unsure += stale.feeds.values()
+            stale.is_stale = sweep.behind
         self.quarantines.spread(self._time)
         self.intake.set_probation(np.isin(self.feeds.table["receiver"], self.on_probation))
         batch = self.intake.take_parts(chain([frames], self._parse_reads(sweep)), self._time)

@@ -1,5 +1,6 @@
 """How a connection names itself, on each of a node's two ports."""
 
+import asyncio
 import contextlib
 import ipaddress
 import socket
@@ -10,6 +11,7 @@ from skywatch.cluster.clock import uptime
 from skywatch.cluster.registry import Registry, uuid_digest
 from skywatch.core.intake.beast import find_uuid
 from skywatch.live.ingest.connections import Connection, age_of
+from skywatch.live.ingest.doubted import Doubted
 from skywatch.live.ingest.relays import Relay
 from skywatch.live.ingest.withdrawals import Withdrawals
 from skywatch_feed.wire import Hello, Welcome, encode, split
@@ -18,6 +20,7 @@ UNKNOWN_UUID: Final = "unknown or revoked UUID"
 MOST_DOUBTS: Final = 512
 """Further unknown UUIDs are refused with no proof, so that strangers cannot take every file."""
 
+_READ_S, _READ_BYTES = 0.2, 1 << 20
 _PROXY_V2 = b"\r\n\r\n\x00\r\nQUIT\n"
 
 Greeter: TypeAlias = Callable[[socket.socket, bytes], Awaitable[Connection | None]]
@@ -31,19 +34,23 @@ class RefusedError(Exception):
 class BeastGreeter:
     """A refusal loses what the feeder has sent, so it needs proof that the registry is current."""
 
-    def __init__(self, registry: Registry, catch_up: Callable[[], Awaitable[bool]]) -> None:
+    def __init__(
+        self, registry: Registry, catch_up: Callable[[], Awaitable[bool]], doubted: Doubted
+    ) -> None:
         """`catch_up` waits a moment for that proof, and says whether it came."""
         self.withdrawals = Withdrawals(registry)
         self.doubts = 0  # connections that wait for a majority to say whose they are
-        self._registry, self._catch_up = registry, catch_up
+        self._registry, self._catch_up, self._doubted = registry, catch_up, doubted
 
     async def __call__(self, link: socket.socket, data: bytes) -> Connection | None:
         if not (named := find_uuid(data)):
             return None
         (uuid, rest), opened, is_stale = named, uptime() - age_of(link), False
-        if self._sender_of(uuid) is None and not await self._catch_up():
-            is_stale = await self._outwait_doubt(link, uuid)
-        sender = self._sender_of(uuid)
+        if self._registry.sender_of(digest := uuid_digest(uuid)) is None:
+            is_stale = not await self._catch_up() and self._may_wait(digest)
+        if is_stale:
+            rest = await self._outwait_doubt(link, digest, rest)
+        sender = self._registry.sender_of(digest)
         if revoked := sender is None:
             sender = self.withdrawals.sender_at(uuid, opened)
         if sender is None:
@@ -52,23 +59,34 @@ class BeastGreeter:
         connection.revoked, connection.is_stale = revoked, is_stale
         return connection
 
-    def _sender_of(self, uuid: str) -> int | str | None:
-        return self._registry.hub_of(uuid) or self._registry.row_of(uuid)
+    def _may_wait(self, digest: bytes) -> bool:
+        return self.doubts < MOST_DOUBTS and not self._registry.is_withdrawn(digest)
 
-    async def _outwait_doubt(self, link: socket.socket, uuid: str) -> bool:
-        """It may have enrolled while this node was cut off. It is sent on, and its socket keeps
-        what it had sent. Returns whether it was."""
-        if self.doubts >= MOST_DOUBTS or self._registry.is_withdrawn(uuid_digest(uuid)):
-            return False
-        with contextlib.suppress(OSError):
-            link.shutdown(socket.SHUT_WR)
+    async def _outwait_doubt(self, link: socket.socket, digest: bytes, first: bytes) -> bytes:
+        """It may have enrolled while this node was cut off. Returns all that it has sent."""
+        pieces = [first]
+
+        def read() -> None:
+            with contextlib.suppress(OSError):
+                if self._doubted.room > 0 and (data := link.recv(_READ_BYTES)):
+                    pieces.append(data)
+                    self._doubted.copy(digest, link, data)
+
+        async def keep_reading() -> None:
+            while True:
+                read()
+                await asyncio.sleep(_READ_S)
+
+        self._doubted.copy(digest, link, first)
         self.doubts += 1
+        reading = asyncio.create_task(keep_reading())
         try:
             while not await self._catch_up():
                 pass
         finally:
+            reading.cancel()
             self.doubts -= 1
-        return True
+        return b"".join(pieces)
 
 
 async def greet_relay(

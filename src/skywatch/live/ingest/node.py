@@ -130,7 +130,8 @@ class _Ingest:
         self._jobs, self._ending = Jobs(self._note_failure), asyncio.Event()
         self._failure: BaseException | None = None
         self._stop_by = math.inf
-        self._ports = Ports(node, self._feeders, self._learn_who_may_feed, self._jobs)
+        (doubted := self._cutter.doubted).load(node.data_dir)
+        self._ports = Ports(node, self._feeders, self._learn_who_may_feed, doubted, self._jobs)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
         self._congestion = Congestion()
         self._unacknowledged: set[Connection] = set()
@@ -159,6 +160,8 @@ class _Ingest:
                 self._drain_if_removed(),
                 self._notice_cuts(),
                 self._doubt_registry_while_cut_off(),
+                self._save_doubted(),
+                self._forget_settled(),
                 answer_enquiries(self._node, self._feeders, self._cutter),
             ):
                 jobs.start(job)
@@ -259,13 +262,13 @@ class _Ingest:
 
     async def _learn_who_may_feed(self) -> bool:
         """It does not wait for long, since feeders must be read with no majority too."""
-        is_current = False
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_REGISTRY_WAIT_S):
                 await self._lease.renew()
-                is_current = True
-        self._cutter.doubted.registry_is_current = is_current
-        return is_current
+            self._cutter.doubted.settle(self._node.registry.sender_of)
+            return True
+        self._cutter.doubted.registry_is_current = False
+        return False
 
     async def _doubt_registry_while_cut_off(self) -> None:
         doubted = self._cutter.doubted
@@ -274,6 +277,27 @@ class _Ingest:
             doubted.registry_is_current &= self._node.store.bus.connected
             if self._node.store.bus.connected and not doubted.registry_is_current:
                 await self._learn_who_may_feed()
+
+    async def _save_doubted(self) -> None:
+        while True:
+            await self._tick()
+            await self._cutter.doubted.save(self._node.data_dir)
+
+    async def _forget_settled(self) -> None:
+        """The disk keeps what was doubted until the parcels that it went into are recorded."""
+        doubted, recorder = self._cutter.doubted, self._recorder
+
+        def is_settled() -> bool:
+            return doubted.registry_is_current and not (self._ports.has_doubts or recorder.is_full)
+
+        while True:
+            files = doubted.files if is_settled() else []
+            await self._tick()
+            if files and is_settled():
+                parcels = recorder.unrecorded
+                while not parcels.isdisjoint(recorder.unrecorded):
+                    await self._tick()
+                await doubted.forget(files)
 
     def _note_facts(self) -> None:
         self._node.facts["feeders"] = len(self._feeders)
@@ -440,7 +464,8 @@ class _Ingest:
         recorder = self._recorder
         for waited in itertools.count():
             has_tried = waited >= LAST_COMMIT_TICKS or self._committing.done()
-            if recorder.is_empty or (recorder.is_safe and has_tried) or uptime() > self._stop_by:
+            is_kept = recorder.is_empty and self._cutter.doubted.is_safe
+            if is_kept or (recorder.is_safe and has_tried) or uptime() > self._stop_by:
                 return
             if self._holding.done():
                 self._holding = self._jobs.start(recorder.hold_while_slow())

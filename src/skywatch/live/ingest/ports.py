@@ -10,6 +10,7 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.planning.ports import listener
 from skywatch.live.ingest.connections import PROBE_S, Connection
 from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
+from skywatch.live.ingest.doubted import Doubted
 from skywatch.live.ingest.greeting import BeastGreeter, greet_relay
 from skywatch.live.ingest.jobs import Jobs
 from skywatch.live.ingest.sweep import Feeders
@@ -17,13 +18,18 @@ from skywatch.live.ingest.sweep import Feeders
 
 class Ports:
     def __init__(
-        self, node: Node, feeders: Feeders, catch_up: Callable[[], Awaitable[bool]], jobs: Jobs
+        self,
+        node: Node,
+        feeders: Feeders,
+        catch_up: Callable[[], Awaitable[bool]],
+        doubted: Doubted,
+        jobs: Jobs,
     ) -> None:
         self.are_open = False
         self._node, self._feeders, self._jobs = node, feeders, jobs
         self._serving: dict[Port, asyncio.Task[None]] = {}
         name, tls = f"{node.layout.cluster_id}/{node.name}", node.config.public_tls
-        beast = self._beast = BeastGreeter(node.registry, catch_up)
+        beast = self._beast = BeastGreeter(node.registry, catch_up, doubted)
         self.withdrawals = beast.withdrawals
         relay = functools.partial(greet_relay, node.registry, name)
         self._doors: dict[Port, Door] = {
@@ -40,6 +46,10 @@ class Ports:
     def may_admit(self) -> bool:
         """Whether a Beast connection may yet be handed over, without waiting for a majority."""
         return not self.are_shut or self._doors["feed"].greeting > self._beast.doubts
+
+    @property
+    def has_doubts(self) -> bool:
+        return self._beast.doubts > 0
 
     def open(self) -> None:
         self.are_open = True
@@ -78,8 +88,6 @@ class Ports:
         self._feeders.add(connection)
         if connection.revoked:
             self._feeders.revoke(connection)
-        elif connection.is_stale:
-            self._feeders.close([connection])
         elif connection.relay and not self._is_served("relay"):
             self._feeders.send_away([connection])  # it dialled as the port closed
 

@@ -178,6 +178,10 @@ class Recorder:
         return self._waiting.keys().isdisjoint(parcels)
 
     @property
+    def unrecorded(self) -> set[int]:
+        return {*self._waiting}
+
+    @property
     def lost(self) -> int:
         """How many parcels the disk has not given back."""
         return 0 if self.stands_in else len(self._lost)

@@ -8,7 +8,7 @@ local and has few shards, or while its writer does not answer, and so adds nothi
 import asyncio
 from collections import OrderedDict
 from collections.abc import AsyncGenerator
-from contextlib import AbstractAsyncContextManager, aclosing
+from contextlib import AbstractAsyncContextManager, aclosing, suppress
 from typing import Final
 
 import msgspec
@@ -31,6 +31,9 @@ _MOST_WHOLE_SHARDS: Final = 3  # that each read a whole local log; journal/score
 _HOLD_S: Final = 2.0  # before a scorer is told that there is no new entry
 _DOUBT_S: Final = 1.1  # over half of that, so that a quiet log costs one probe for each request
 _PROBE_S: Final = 1.0
+_PULSE_S: Final = 0.25
+_SILENT_S: Final = 1.0
+_MOST_LEFT: Final = 5
 _READ_ENTRIES: Final = 25
 _WATERMARKS: Final = "watermarks"
 
@@ -89,9 +92,17 @@ class SliceServer:
             self._store.bus.subscribe(_subject(self._ingest)) as requests,
             asyncio.TaskGroup() as answers,
         ):
+            answers.create_task(self._pulse())
             async for request in requests:
                 self._is_wanted = True
                 answers.create_task(self._answer(request))
+
+    async def _pulse(self) -> None:
+        """It goes nowhere, unless a scorer doubts that this node is alive."""
+        while True:
+            await asyncio.sleep(_PULSE_S)
+            if self._is_wanted:
+                await self._store.bus.publish(_pulse_of(self._ingest), b"")
 
     async def _answer(self, message: Message) -> None:
         request = msgspec.msgpack.decode(message.data, type=_Request)
@@ -166,13 +177,31 @@ async def follow_slices(
         machine = answer.machine
         return answer
 
+    async def left_behind() -> _Answer | None:
+        """The last few entries of a writer that has fallen silent. One whose answers are only slow
+        still has a pulse, however late that comes."""
+        async with store.bus.subscribe(_pulse_of(ingest)) as pulses:
+            with suppress(TimeoutError):
+                while True:
+                    await asyncio.wait_for(anext(pulses), _SILENT_S)
+        async with aclosing(log.follow(first)) as entries:
+            left = [(await anext(entries)).data]
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_PULSE_S):
+                    while len(left) < _MOST_LEFT:
+                        left.append((await anext(entries)).data)
+        return _Answer(machine, left)
+
     async def fetch() -> _Answer | None:
         """A probe's answer queues behind the slices. If it comes alone, they were lost."""
         asked = [asking := asyncio.create_task(ask(ANSWER_BYTES))]
         try:
             while not (await asyncio.wait([asking], timeout=_DOUBT_S))[0]:
                 asked.append(probe := asyncio.create_task(ask(0)))
-                await asyncio.wait([asking, probe], return_when=asyncio.FIRST_COMPLETED)
+                asked.append(left := asyncio.create_task(left_behind()))
+                await asyncio.wait([asking, probe, left], return_when=asyncio.FIRST_COMPLETED)
+                if not left.cancel():
+                    return left.result()
                 if not asking.done() and (answer := probe.result()) and not answer.owes_another:
                     return None
             return asking.result()
@@ -205,3 +234,7 @@ async def follow_slices(
 
 def _subject(ingest: int) -> str:
     return f"slices.{ingest}"
+
+
+def _pulse_of(ingest: int) -> str:
+    return f"ingest.pulse.{ingest}"
