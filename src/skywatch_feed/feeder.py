@@ -88,12 +88,12 @@ class Feeder:
                 if (cause := cause_of(errors.exceptions[0])) != told.get(target):
                     _log.warning("cannot feed %s: %s", target, cause)
                 told[target] = cause
-            await asyncio.sleep(pause_s)
+            await asyncio.sleep(pause_s / len(self._targets))
             pause_s = longer_pause(pause_s)
 
 
 def longer_pause(pause_s: float) -> float:
-    """Before the next dial, after each one that was not welcomed."""
+    """For a round of all addresses, after each dial that was not welcomed."""
     return min(2 * pause_s + 0.1, _LONGEST_PAUSE_S)
 
 

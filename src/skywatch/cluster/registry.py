@@ -64,6 +64,10 @@ class Hub(msgspec.Struct, frozen=True):
     uuid_digest: bytes | None  # None once revoked
     receivers: dict[bytes, bytes] = {}  # each one's `uuid_digest`, by its `source_digest`
 
+    @property
+    def forwarded(self) -> set[bytes]:
+        return {*self.receivers.values()} if self.uuid_digest else set()
+
 
 class FormerSecret(msgspec.Struct, frozen=True):
     secret: str
@@ -171,6 +175,14 @@ class Author(msgspec.Struct, frozen=True, array_like=True):
     actor: str
 
 
+class Revocation(msgspec.Struct, frozen=True):
+    """The ids of the receivers that one change took a way of feeding from."""
+
+    time: float
+    revoked: set[str]  # their UUID is no longer valid
+    delisted: set[str]  # a hub may no longer forward them
+
+
 class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     """One entry of the registry's log. Each item adds or replaces."""
 
@@ -221,6 +233,7 @@ class Registry:
         self.restored = False  # from a backup, and not yet said to replace the cluster it came from
         self.predecessors: list[Predecessor] = []  # oldest first
         self.ever_enrolled: set[bytes] = set()  # the digest of each UUID that a receiver has had
+        self.revocations: list[Revocation] = []  # oldest first
         self._rows: dict[bytes, int] = {}
         self._owned: dict[bytes, str] = {}  # receivers' ids, by their owners' `key_digest`
         self._listeners: list[Callable[[Change], None]] = []
@@ -287,9 +300,7 @@ class Registry:
         self._listeners.append(listener)
 
     def apply(self, change: Change) -> None:
-        for row, receiver in change.receivers.items():
-            self._set_receiver(row, receiver)
-        self.hubs.update((hub.id, hub) for hub in change.hubs)
+        self._set_feeders(change)
         self.all_operators.update((operator.id, operator) for operator in change.operators)
         self.tokens.update((token.digest, token) for token in change.tokens)
         for receiver_id, owner in change.owners.items():
@@ -308,6 +319,19 @@ class Registry:
         self.version += 1
         for listener in self._listeners:
             listener(change)
+
+    def _set_feeders(self, change: Change) -> None:
+        before = [self.receivers[row] for row in change.receivers if row < len(self.receivers)]
+        for row, receiver in change.receivers.items():
+            self._set_receiver(row, receiver)
+        revoked = {it.id for it in before if it.uuid_digest and it.uuid_digest not in self._rows}
+        dropped: set[bytes] = set()
+        for hub in change.hubs:
+            dropped |= self.hubs.get(hub.id, hub).forwarded - hub.forwarded
+            self.hubs[hub.id] = hub
+        delisted = {self.receivers[self._rows[each]].id for each in dropped if each in self._rows}
+        if change.author and (revoked or delisted):
+            self.revocations.append(Revocation(change.author.time, revoked, delisted))
 
     def _set_owner(self, receiver_id: str, owner: Owner) -> None:
         self._owned.pop(self.owners.get(receiver_id, owner).key_digest or b"", None)

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import time
 
 import pytest
 
 from skywatch.live.ingest import door, peers
 from skywatch.live.ingest import node as ingest
-from skywatch_feed.wire import Hello, Welcome, encode, receive
+from skywatch_feed.wire import Hello, Piece, Welcome, encode, receive
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import closed, messages
 from tests.support.cluster import uuid_of
@@ -79,3 +80,18 @@ async def test_a_machine_that_could_be_healed_keeps_its_feeders_and_takes_no_mor
         assert ("refusing feeders" in rig.nodes[0].problems()) == is_alone
         assert not reader.at_eof()
         rig.world.cuts.clear()
+
+
+async def test_its_log_says_that_more_is_to_come_until_a_relay_that_it_sent_on_is_back():
+    async with Rig(datacenters="xyz") as rig:
+        reader, _writer = await relay(rig)
+        rig.world.isolate("a")
+        await closed(reader)
+        await asyncio.sleep(1)
+        rig.world.cuts.clear()
+        repaired = time.time()
+        await until(lambda: any(each.through > repaired + 2 for each in rig.headers()), 10)
+        assert rig.headers()[-1].backlog
+        _, writer = await relay(rig)
+        writer.write(encode(Piece(1, 0.0, messages([1]))))
+        await until(lambda: not rig.headers()[-1].backlog, timeout_s=8)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from prometheus_client import REGISTRY
 
 from skywatch.cluster import edits
-from skywatch.cluster.registry import Change, Receiver, uuid_digest
+from skywatch.cluster.registry import Author, Change, Receiver, uuid_digest
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, YOUNG
 from skywatch.formats.receptions import decode_batch
 from skywatch.live.ingest import door, peers, ports, recorder, sweep
@@ -235,6 +235,38 @@ async def test_a_feeder_that_came_to_a_paused_node_and_was_then_revoked_is_recor
             link.sendall(greeting + behind("r0", [3]))
         await asyncio.sleep(1)
     assert (rig.serials(0), judged(rig, 0)) == ([1, 2], [])
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("sender", ["r0", "hub"])
+async def test_what_a_cut_off_node_reads_after_a_revocation_is_not_judged(sender, restarts):
+    async def send(serial):
+        held = len([*folder.glob("*.parcel")])
+        link.write(behind("r0", [serial]))
+        other.write(messages([serial]))
+        await until(lambda: len([*folder.glob("*.parcel")]) > held)
+        await asyncio.sleep(1)
+
+    async with Rig(datacenters="xyz") as rig:
+        registry, folder = rig.registry, rig.nodes[0].data_dir
+        registry.apply(edits.put_hub(registry, "north", uuid_of("hub"), [uuid_of("r0")]))
+        (_, link), (_, other) = await rig.connect(sender), await rig.connect("r1")
+        rig.world.isolate("a")
+        await send(1)
+        await send(2)
+        hub = edits.revoke_hubs(registry, ["north"])
+        change = hub if sender == "hub" else edits.revoke_receivers(registry, ["r0"])
+        registry.unread.append(replace(change, author=Author(time.time(), "root")))
+        await send(3)
+        if restarts:
+            await rig.crash(0)
+            await registry.confirm()
+        rig.world.cuts.clear()
+        if restarts:
+            await rig.start()
+        await until(lambda: len(rig.receptions()) == 6)
+        other.close()
+    assert (rig.serials(0), judged(rig, 0), judged(rig, 1)) == ([1, 2, 3], [1, 2], [1, 2, 3])
 
 
 async def test_a_node_asks_the_registry_before_it_refuses_a_uuid():
@@ -717,7 +749,8 @@ async def test_a_stop_records_all_that_was_sent_and_a_restart_carries_on_the_ids
     assert_chained(rig)
 
 
-async def test_a_clock_that_steps_back_or_on_never_breaks_the_order_of_the_log():
+async def test_a_clock_that_steps_back_or_on_never_breaks_the_order_of_the_log(monkeypatch):
+    recovered = stall_commits(monkeypatch)
     async with Rig(nodes=2) as rig:
         reader, writer = await rig.connect("r0")
         await asyncio.sleep(2.5)  # until the nodes have heard each other
@@ -726,6 +759,8 @@ async def test_a_clock_that_steps_back_or_on_never_breaks_the_order_of_the_log()
         await until(lambda: "refusing feeders" in rig.nodes[0].problems())
         await until(lambda: list(rig.nodes[0].data_dir.glob("*.parcel")))
         assert "behind its log" in rig.nodes[0].problems()[0] and not reader.at_eof()
+        recovered.set()
+        await until(lambda: rig.serials(0) == [1])
         rig.clock_error_s = 300
         await until(lambda: rig.serials(0) == [1] and not rig.nodes[0].problems())
     assert_chained(rig)

@@ -89,7 +89,7 @@ class Cluster:
         self.registry = Registry()
         self.registry.confirm = lambda: wait("confirm")  # every node shares this one
         operator = Operator("world", pack_region({"type": "Polygon", "coordinates": WORLD}))
-        self.registry.apply(Change(dict(enumerate(receivers()[:known])), [operator]))
+        self.registry.apply(Change(dict(enumerate(receivers()[:known])), operators=[operator]))
         self.start(Role.INGEST, *ROLES)
 
     def start(self, *roles):

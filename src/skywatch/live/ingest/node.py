@@ -42,6 +42,7 @@ from skywatch.live.ingest.headroom import Headroom, subscribe_to_headway
 from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.jobs import Jobs
 from skywatch.live.ingest.lookouts import Lookouts
+from skywatch.live.ingest.overstays import Overstays
 from skywatch.live.ingest.parser import Parser, Piece
 from skywatch.live.ingest.patience import SLOW_SPENDING, patience_after
 from skywatch.live.ingest.ports import Ports
@@ -50,6 +51,7 @@ from skywatch.live.ingest.recorder import LostError, Outlet, Recorder
 from skywatch.live.ingest.resends import Resends
 from skywatch.live.ingest.sieve import Sieve
 from skywatch.live.ingest.slices import SliceServer
+from skywatch.live.ingest.spools import Spools
 from skywatch.live.ingest.sweep import Feeders
 from skywatch.storage.log import Inbox, Writer
 
@@ -75,6 +77,7 @@ STOP_S: Final = 72.0
 _LONGEST_LEAVING_S = 120.0
 _KNOCK_EVERY_S = 1.0
 _REGISTRY_WAIT_S = 2.0
+_REGISTRY_ASKS = 3  # the registry may have no majority while this node's log has one
 _REPORT_TICKS = 5
 _STEADY_TICKS = 25
 _TIMER_S = 0.004  # more than a timer is usually off by
@@ -133,7 +136,9 @@ class _Ingest:
         (doubted := self._cutter.doubted).load(node.data_dir)
         self._ports = Ports(node, self._feeders, self._learn_who_may_feed, doubted, self._jobs)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
-        self._congestion = Congestion()
+        self._congestion, self._spools = Congestion(), Spools()
+        self._overstays = Overstays(node.registry, self._recorder.oldest, node.now())
+        self._asks_left = _REGISTRY_ASKS  # before it commits what it read with no majority
         self._unacknowledged: set[Connection] = set()
         self._stopping = self._catching_up = self._cut_off = False
         self._is_isolated = False  # it is cut off, and not just with its whole data centre
@@ -243,6 +248,7 @@ class _Ingest:
             self._open_or_close()
             if self._recorder.is_empty:
                 self._acknowledge()  # those whose last Ack was put off, or had nothing to record
+                self._overstays.forget_before(ended - LIVE_S)
             self._ticks += 1
             self._note_facts()
             if self._ticks % _REPORT_TICKS == 0:
@@ -266,6 +272,7 @@ class _Ingest:
             async with asyncio.timeout(_REGISTRY_WAIT_S):
                 await self._lease.renew()
             self._cutter.doubted.settle(self._node.registry.sender_of)
+            self._asks_left = 0
             return True
         self._cutter.doubted.registry_is_current = False
         return False
@@ -334,12 +341,19 @@ class _Ingest:
         # A relay is acknowledged by this tick's parcels, so its copies must be in them.
         relays = np.array([each.sender for each in sweep.changed if each.relay], np.int64)
         batch = self._sieve.sift(batch, through, layout.tick_s, None if self._stopping else relays)
+        awaited |= self._are_spools_awaited(sweep)
         parcels = self._recorder.add(batch, through, awaited)
         self._feeders.close(each for each in self._cutter.dropped if not each.closed)
         for connection in sweep.changed:
             if connection.relay and isinstance(row := connection.sender, int):
                 connection.relay.went_into(self._recorder.with_receiver(parcels, row))
                 self._unacknowledged.add(connection)
+
+    def _are_spools_awaited(self, sweep: Sweep) -> bool:
+        closed = (int(each.sender) for each in sweep.changed if each.relay and each.closed)
+        is_stuck = self._recorder.ticks_behind > SLOW_TICKS or self._cutter.is_thawing
+        records = self._node.store.bus.connected and not is_stuck
+        return self._spools.are_awaited(closed, uptime(), records=records)
 
     def _note_pace(self) -> None:
         """It goes in order unless most others kept up while it was stuck, so that shards went on.
@@ -416,6 +430,7 @@ class _Ingest:
         while True:
             await self._tick()
             if not bus.connected:
+                self._asks_left = _REGISTRY_ASKS
                 self._cut_off = await bus.is_cut_off()
                 self._is_isolated = self._cut_off and not await self._reaches_its_datacenter()
                 await asyncio.sleep(_KNOCK_EVERY_S)
@@ -506,10 +521,15 @@ class _Ingest:
         self._gossip.peers.domain = self._node.domain
         self._courier.hear(heard, self._cutter.feeds.all_open()[1])
         report = self._gossip.exchange(heard, self._node.now(), health)
+        self._spools.hear([report, *(each for each in heard if each.ingest != report.ingest)])
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 
     async def _commit(self, header: Header, batch: Batch) -> None:
         node = self._node
+        while self._asks_left and self._recorder.oldest < node.now() - LIVE_S:
+            self._asks_left -= 1
+            await self._learn_who_may_feed()
+        batch = self._overstays.unjudged(batch)
         shards = node.newest_layout.shards
         receptions = numbered(batch.receptions, header.first_id, shards)
         payload = encode_entry(header, batch._replace(receptions=receptions), shards)
@@ -539,6 +559,7 @@ class _Ingest:
         registry = self._node.registry
         if change.receivers or change.hubs:
             self._cutter.delisted |= self._ports.withdrawals.note_change(uptime())
+            self._overstays.note_change(self._node.now(), self._feeders.senders)
         for hub in (each for each in self._feeders if each.is_hub):
             self._cutter.delist(hub)
         for each in (each for each in self._feeders if each.sender in senders):

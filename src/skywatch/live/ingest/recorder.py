@@ -122,6 +122,7 @@ class Recorder:
         self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
         self._outlet, self._last, self._holding = outlet, last, holding
         self._more_to_come, self.every_s = False, every_s
+        self._is_stuck = False  # its clock is behind its log, so nothing seems to age
         self._holds_all, self._free_bytes = False, 0
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
         self._next, named = next_parcel(last), unrecorded_parcels(last)
@@ -152,13 +153,13 @@ class Recorder:
         """
         first = self._next
         before = self.through
-        stuck = through <= before  # its clock is behind its log
+        self._is_stuck = through <= before
         self.through, self._more_to_come = max(through, self.through), more_to_come
         for part, backlog in _parcels_of(batch):
             parcel = self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
-            parcel.urgent = stuck or self.sieve.waited_s > URGENT_S
+            parcel.urgent = self.sieve.waited_s > URGENT_S
             self._next += 1
-        if stuck or not self.every_s or self._period_of(through) > self._period_of(before):
+        if self._is_stuck or not self.every_s or self._period_of(through) > self._period_of(before):
             self._ticked.set()
         if self.ticks_behind or self._ticked.is_set():
             self.ticks_behind += 1
@@ -176,6 +177,11 @@ class Recorder:
         if not self._lost.keys().isdisjoint(parcels):
             raise LostError
         return self._waiting.keys().isdisjoint(parcels)
+
+    @property
+    def oldest(self) -> float:
+        """When the first of all that waits was read, as far as is known."""
+        return min((each.time for each in self._waiting.values() if each.time), default=math.inf)
 
     @property
     def unrecorded(self) -> set[int]:
@@ -258,7 +264,7 @@ class Recorder:
         """Returns whether it wrote anything."""
         is_prompt = self.ticks_behind <= _PROMPT_TICKS
         since = self.through - max(HOLD_AFTER_S, is_prompt * self.every_s - 0.01)
-        since = math.inf if self._holds_all else since
+        since = math.inf if self._holds_all or (self._is_stuck and not is_prompt) else since
         due = [
             (number, parcel)
             for number, parcel in self._waiting.items()
