@@ -111,6 +111,24 @@ def test_a_row_that_ingest_would_refuse_is_skipped_aloud(tmp_path, caplog, row, 
     assert warning in caplog.text
 
 
+def test_an_exponent_is_exact_beside_numbers_with_more_digits(tmp_path):
+    clocks = "3.413661896e+11", "341366189612"
+    rows = [f"7,1000.5,{clock},9,5d4840d6000000" for clock in clocks]
+    path = saved(tmp_path, "\n".join(["receiver,server_time,clock,signal,frame", *rows]))
+
+    assert next(read_frames([path], ["7"]))["clock"].tolist() == [341366189600, 341366189612]
+
+
+def test_hex_digits_in_a_column_of_bytes_are_read_as_hex(tmp_path):
+    frames = [b"5d4840d6000000", b"8d40621d58c382d690c8ac2863a7"]
+    columns = {"receiver": "7", "server_time": 1000.5, "clock": 0, "signal": 9}
+    rows = [columns | {"frame": frame} for frame in frames]
+    pq.write_table(pa.Table.from_pylist(rows), path := tmp_path / "recording.parquet")
+
+    read = next(read_frames([path], ["7"]))
+    assert [bytes(each["data"][: each["length"]]).hex().encode() for each in read] == frames
+
+
 @pytest.mark.parametrize(
     ("text", "cause"),
     [

@@ -26,6 +26,7 @@ _COARSEST_S = 5
 _LAST_TIME = 1e10  # in the year 2286, so milliseconds are refused
 _HEX_DIGITS = np.array(["0123456789abcdef".find(chr(byte).lower()) for byte in range(256)])
 _ROUNDED = r"^[^.,]*[1-9][^.,]*([.,]\d{0,9})?[eE]"
+_UNROUNDED = r"[.,]\d{10,}[eE]|^\s*(\d[.,]?){12}"  # then the others only lack trailing zeros
 
 _log = logging.getLogger(__name__)
 
@@ -104,7 +105,10 @@ def _frames(
     """The frames, how many of them can be used, and the latest time so far."""
     for name in ("server_time", "clock"):
         cause = "has been rounded by a spreadsheet; format the column to show every digit"
-        rows.refuse(rows.matches(name, _ROUNDED), name, cause)
+        if (short := rows.matches(name, _ROUNDED)).any() and not rows.matches(
+            name, _UNROUNDED
+        ).any():
+            rows.refuse(short, name, cause)
     frames = np.zeros(len(rows), FRAME)
     column = rows.columns["frame"]
     try:
@@ -190,14 +194,16 @@ def _fill(
     signals: Array,
     offsets: Array,
     data: Array,
-    is_hex: bool,
+    is_text: bool,
 ) -> int:
     usable = 0
     for i in range(len(frames)):
         frame = frames[i]
         frame.id, frame.receiver, frame.server_time = first_id + i, receivers[i], times[i]
         frame.clock, frame.signal = clocks[i], signals[i]
-        _fill_bytes(frame, data, offsets[i], offsets[i + 1] - offsets[i], is_hex)
+        _fill_bytes(frame, data, offsets[i], offsets[i + 1] - offsets[i], True)
+        if not (frame.length or is_text):
+            _fill_bytes(frame, data, offsets[i], offsets[i + 1] - offsets[i], False)
         usable += frame.length > 0 and frame.receiver >= 0
     return usable
 
