@@ -237,6 +237,15 @@ async def test_more_tabs_than_a_browser_has_connections_all_stay_live(opened, mo
     await expect(stranger.get_by_role("alert")).to_contain_text("No aircraft is being heard")
 
 
+async def test_a_tab_whose_timers_are_slowed_still_counts_an_alarm(opened):
+    rig, page = opened
+    await page.add_init_script("window.setTimeout = window.setInterval = () => 0")
+    async with page.expect_response("**/v1/incidents"):
+        await page.goto("/#token=west")
+    await say(rig, lone())
+    await expect(page).to_have_title("(1) Skywatch")
+
+
 async def test_a_reload_passes_over_a_proxy_that_has_lost_its_gateway(opened):
     rig, page = opened
     await page.goto("/#token=west")

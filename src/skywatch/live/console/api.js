@@ -1,5 +1,6 @@
 // The operator API, through whichever gateway is answering.
 
+import { pause } from "./pause.js";
 import { Tabs } from "./tabs.js";
 
 const SILENCE_MS = 2000;
@@ -80,7 +81,7 @@ export class Api {
       onEvent(kind, data);
       return true;
     };
-    for (; ; await new Promise((resolve) => setTimeout(resolve, RETRY_MS))) {
+    for (; ; await pause(RETRY_MS)) {
       tabs.begin();
       if (tabs.following) continue;
       onEvent("ended"); // any stream that it followed

@@ -10,6 +10,7 @@ import { IncidentPage } from "./incident.js";
 import { InterferencePage } from "./interference.js";
 import { alarming, itemsOf } from "./items.js";
 import { alarmLink, ListPage, named } from "./list.js";
+import { pause } from "./pause.js";
 import { ReportPage } from "./report.js";
 import { Scope } from "./scope.js";
 import { Traffic } from "./traffic.js";
@@ -32,8 +33,6 @@ const IDS = { incident: /^[0-9a-f]{6}-\d{1,10}$/, event: EVENT_ID, report: EVENT
 const NEWS_NAMED = 6;
 const PARTIAL =
   "One of the network's machines is out of reach or behind. What only it heard may come late.";
-
-export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 export class App {
   traffic = new Traffic();

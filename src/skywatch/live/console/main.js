@@ -1,10 +1,11 @@
 // Signing in and out. The tab keeps its token and the gateways' addresses through a reload.
 
 import { Api, secretIn } from "./api.js";
-import { App, pause } from "./app.js";
+import { App } from "./app.js";
 import { byId } from "./dom.js";
 import { ATLAS } from "./map.js";
 import { drawLegend } from "./symbols.js";
+import { pause } from "./pause.js";
 
 const CONNECT_MS = 2500;
 const RETRY_MS = 1000;
