@@ -153,6 +153,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [evidence-cut-by-delay](evidence-cut-by-delay.md): Delayed verdicts were missing from evidence that said it was complete
 - [evidence-misses-delayed-spoof](evidence-misses-delayed-spoof.md): An incident that opened after a stall had evidence without its spoof
 - [evidence-omits-late-verdicts](evidence-omits-late-verdicts.md): An incident that late verdicts opened had evidence without its spoof
+- [exact-exponents-refused](exact-exponents-refused.md): `score` refused exact numbers with an exponent as rounded
 - [exchange-halves-feeds](exchange-halves-feeds.md): Exchanging machines halved a large cluster's feed addresses
 - [export-merges-sendings](export-merges-sendings.md): Export merged two sendings that a receiver with no counter heard at different levels
 - [export-undercounts-period](export-undercounts-period.md): After idle months, an export could take far more memory than stated
@@ -194,6 +195,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [group-teaches-its-spoof](group-teaches-its-spoof.md): A close group taught its spoof to the clocks, and was then clean 150 km out
 - [healed-pause-loses](healed-pause-loses.md): A machine that was paused until it was healed lost all that its feeders sent meanwhile
 - [height-misread](height-misread.md): A height of 1,200 was saved as 1.2 m
+- [hidden-tab-alarms-late](hidden-tab-alarms-late.md): A console in a background tab counted an alarm up to a minute late
 - [history-half-told](history-half-told.md): A dated search gave other facts about one incident
 - [honest-airway-false-incidents](honest-airway-false-incidents.md): Traffic on one airway moved correct sites to their mirror image
 - [hopping-spoof-never-alerted](hopping-spoof-never-alerted.md): A claim that hopped every second was never alerted
@@ -213,6 +215,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [incident-stale-when-cut-off](incident-stale-when-cut-off.md): An out-of-date incident came with no `delayed`
 - [inherited-zero-outlives-counter](inherited-zero-outlives-counter.md): After a restart of everything, old zeros made every feed seem hours behind
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
+- [jam-hides-lost-coverage](jam-hides-lost-coverage.md): Under a jam or a wide spoof, receivers that fell silent opened no gap
 - [jammed-aircraft-vanish](jammed-aircraft-vanish.md): Jammed aircraft vanished
 - [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius
 - [joining-gives-dead-answers](joining-gives-dead-answers.md): Joining could give a dead UUID, or a link that browsers refuse

@@ -1,13 +1,17 @@
 import os
+from functools import partial
 
 import numpy as np
 import pytest
 
 from skywatch.core.coverage.grades import Grade
+from skywatch.core.coverage.roll import ROUND_S, Roll
+from skywatch.core.engine.engine import Engine
 from skywatch.core.model.radios import RadioState
 from skywatch.live.learning.surveyor import load_roll, save_roll
 from tests.core.coverage.country import EVERYONE, LAT, LON, NOBODY, Country, beyond, grades_at
 from tests.support.damage import DAMAGES
+from tests.core.engine.stage import T0, Stage, cruise
 
 
 def test_coverage_needs_no_traffic_and_reaches_further_out_higher_up():
@@ -34,6 +38,21 @@ def test_connected_receivers_may_be_silent_until_aircraft_fly_in_their_sight(hei
     country.after(EVERYONE)
     assert grades_at(country.after(NOBODY, EVERYONE, rounds=9), 50, 10)[-1] == Grade.TO_1_KM
     assert grades_at(country.after(NOBODY, EVERYONE, aircraft=aircraft), 50, 10)[-1] == grade
+
+
+@pytest.mark.parametrize(
+    "attack", [{"claim": partial(cruise, north_km=600)}, {"type_code": 0}], ids=["spoof", "jam"]
+)
+def test_nor_may_they_under_aircraft_that_are_all_attacked(attack):
+    stage, engine, roll = Stage().fly(0, 10).fly(10, 60, **attack), Engine(), Roll()
+    everyone = np.ones(len(stage.model.clocks), bool)
+    for now, batch in stage.batches():
+        training = engine.tick(batch, stage.model, now, now)[1]
+        roll.observe(training.prompt.messages)
+        roll.sight(training.sightings)
+        if not now % ROUND_S:
+            roll.call(stage.model, everyone & (now < T0 + 45), everyone)
+    assert Grade.LOST in roll.coverage(stage.model, now).grades
 
 
 def test_receivers_that_never_sent_or_are_set_aside_cover_nothing():

@@ -17,6 +17,7 @@ from skywatch.core.coverage.survey import Survey
 from skywatch.core.engine.samples import DOUBTED, SUSPECT
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RadioState
+from skywatch.core.model.sites import make_sites
 
 ROUND_S: Final = 5.0
 SILENT_ROUNDS: Final = 2
@@ -33,7 +34,7 @@ class Roll:
         self._survey: Survey | None = None
         self._round = 0
         self._last: Array = np.zeros(0, _ROUNDS)  # by receiver: the round in which it last was so
-        self._claims: deque[Array] = deque(maxlen=1024)  # `observe` may be in another thread
+        self._places: deque[Array] = deque(maxlen=1024)  # `observe` may be in another thread
         self._recalled: Array = np.zeros(0)
 
     def absences_s(self) -> Array:
@@ -50,7 +51,15 @@ class Roll:
     def observe(self, messages: Array) -> None:
         """Note where aircraft are, from SAMPLE rows."""
         believed = messages["standing"] & (DOUBTED | SUSPECT) == 0
-        self._claims.append(np.column_stack([messages[axis][believed] for axis in "xyz"]))
+        self._places.append(np.column_stack([messages[axis][believed] for axis in "xyz"]))
+        found = messages.compress(~believed & np.isfinite(messages["true_radius_m"]))
+        self._places.append(np.column_stack([found[f"true_{axis}"] for axis in "xyz"]))
+
+    def sight(self, sightings: Array) -> None:
+        """And from SIGHTING rows. One of unknown height may be in sight."""
+        heights_m = np.nan_to_num(sightings["alt_m"], nan=2 * _IN_SIGHT_M)
+        sites = make_sites([""] * len(sightings), sightings["lat"], sightings["lon"], heights_m)
+        self._places.append(np.column_stack([sites.places[axis] for axis in "xyz"]))
 
     def call(self, model: Model, sending: Array, connected: Array) -> None:
         """One round. The two masks mark the receivers that were so at any time in it."""
@@ -75,7 +84,7 @@ class Roll:
         return self._survey.grade(model, ago_s == 0, ago_s < usual_s, now)
 
     def _aircraft(self) -> Array:
-        claims = [self._claims.popleft() for _ in range(len(self._claims))]
-        points = np.concatenate([np.zeros((0, 3)), *claims])
+        places = [self._places.popleft() for _ in range(len(self._places))]
+        points = np.concatenate([np.zeros((0, 3)), *places])
         heights_m = np.linalg.norm(points * _UNSQUASH, axis=1) - EQUATOR_RADIUS_M
         return np.asarray(points[heights_m > _IN_SIGHT_M])

@@ -19,7 +19,7 @@ from skywatch.core.engine.judging.wording import describe
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.resuming import keep_up, take_evidence, take_up
 from skywatch.core.engine.roster import Roster
-from skywatch.core.engine.samples import Samples, Training
+from skywatch.core.engine.samples import Samples, Training, sightings_in
 from skywatch.core.engine.sequencing.context import feeds_of
 from skywatch.core.engine.sequencing.grouping import group
 from skywatch.core.engine.sequencing.identity.memos import MOST_AT_ONCE
@@ -82,6 +82,8 @@ class Engine:
         no_fix, fixed, tracks = self._tracker.tick(batch, tick, self._out, self._roster)
         outcome, training = self._collect(model, issued, copies)
         outcome.incidents.extend(open_incidents(self._roster, review.alerts, issued))
+        if len(no_fix) or len(tracks):
+            training = training._replace(sightings=sightings_in(no_fix, tracks))
         return replace(outcome, no_fix=no_fix, fixed=fixed, tracks=tracks), training
 
     def owed_looks(self) -> Array:

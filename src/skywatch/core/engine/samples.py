@@ -87,6 +87,9 @@ class Outvoted(Row):
 
 OUTVOTED = dtype_of(Outvoted)
 
+SIGHTING: Final = np.dtype([("lat", "f4"), ("lon", "f4"), ("alt_m", "f4")])
+"""About where an aircraft is that makes no claim worth believing. Its height may be NaN."""
+
 
 class Samples(NamedTuple):
     """Decoded messages, with about as many copies as each receiver's `share` asks for."""
@@ -103,6 +106,14 @@ class Training(NamedTuple):
     tallies: Array  # TALLY: who heard a track and who did not, over a few seconds
     outvoted: Array = np.zeros(0, OUTVOTED)
     copies: Array = np.zeros(0, RECEPTION)  # as intake gave them, of messages picked by their bytes
+    sightings: Array = np.zeros(0, SIGHTING)
+
+
+def sightings_in(no_fix: Array, tracks: Array) -> Array:
+    """Track points, and since those need clocks, the middle of each listing's hearers."""
+    no_fix = no_fix.compress(no_fix["corroborated"])
+    by_hearers = no_fix[["route_true_lat", "route_true_lon", "altitude_m"]].astype(SIGHTING)
+    return np.append(tracks[["lat", "lon", "altitude_m"]].astype(SIGHTING), by_hearers)
 
 
 def joined(trainings: Sequence[Training]) -> Training:

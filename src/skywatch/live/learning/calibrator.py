@@ -153,6 +153,7 @@ class _Student:
             else:
                 self.auditions.take_out(training, self.model)
             self.roll.observe(training.prompt.messages)
+            self.roll.sight(training.sightings)
             self.desk.recollection.observe(training.prompt)
 
 

@@ -70,7 +70,8 @@ def _second_of(now: float) -> int:
 
 
 def _is_empty(training: Training) -> bool:
-    return not (len(training.prompt.messages) or len(training.tallies) or len(training.copies))
+    tables = training.prompt.messages, training.tallies, training.copies, training.sightings
+    return not any(map(len, tables))
 
 
 class Sender:
