@@ -4,7 +4,7 @@ Found by an independent test of files. Arrow's CSV writer prints a float `clock`
 
 **Cause.** Each row was judged alone, and few digits look like a spreadsheet's rounding.
 
-**Fix.** A spreadsheet rounds a whole column. So it is refused only if no row read with it has more digits.
+**Fix.** A spreadsheet rounds a whole column. So it is refused only if no row read with it has more digits, or if it has a spreadsheet's `E+`.
 
 The same test found that hex digits in a Parquet column of bytes gave no verdicts, with exit 0, since a short frame's 14 digits passed for 14 raw bytes. They are now read as hex, which no frame's raw bytes can be.
 

@@ -26,7 +26,7 @@ _COARSEST_S = 5
 _LAST_TIME = 1e10  # in the year 2286, so milliseconds are refused
 _HEX_DIGITS = np.array(["0123456789abcdef".find(chr(byte).lower()) for byte in range(256)])
 _ROUNDED = r"^[^.,]*[1-9][^.,]*([.,]\d{0,9})?[eE]"
-_UNROUNDED = r"[.,]\d{10,}[eE]|^\s*(\d[.,]?){12}"  # then the others only lack trailing zeros
+_UNROUNDED = r"[.,]\d{10,}[eE]|^\s*(\d[.,]?){12}"
 
 _log = logging.getLogger(__name__)
 
@@ -104,11 +104,7 @@ def _frames(
 ) -> tuple[Array, int, float]:
     """The frames, how many of them can be used, and the latest time so far."""
     for name in ("server_time", "clock"):
-        cause = "has been rounded by a spreadsheet; format the column to show every digit"
-        if (short := rows.matches(name, _ROUNDED)).any() and not rows.matches(
-            name, _UNROUNDED
-        ).any():
-            rows.refuse(short, name, cause)
+        _refuse_rounded(rows, name)
     frames = np.zeros(len(rows), FRAME)
     column = rows.columns["frame"]
     try:
@@ -142,6 +138,14 @@ def _frames(
     cause = "is not Unix seconds; add the time at which the recording began"
     rows.refuse(times < FIRST_TIME, "server_time", cause)
     return frames, usable, latest
+
+
+def _refuse_rounded(rows: Rows, name: str) -> None:
+    """Other programs drop only trailing zeros, so most of their numbers have more digits."""
+    if (short := rows.matches(name, _ROUNDED)).any() and rows.matches(name, _UNROUNDED).any():
+        short = short & rows.matches(name, r"E\+")  # as only spreadsheets write it
+    cause = "has been rounded by a spreadsheet; format the column to show every digit"
+    rows.refuse(short, name, cause)
 
 
 def _refuse_single_precision(rows: Rows, times: Array) -> None:
