@@ -43,13 +43,10 @@ async def test_a_second_of_samples_goes_as_one_note_and_an_empty_second_as_none(
 
 
 async def test_the_end_of_a_backlog_goes_at_once_and_later_samples_wait_again():
-    bus, spans = World(0).store().bus, np.zeros(9, SPAN)
-    async with bus.subscribe(FOR_CALIBRATOR) as inbox:
-        sender, receiver = Sender(bus, Shard(0, 0, 1), lambda: NOW + 4.7), Receiver(inbox)
-        for row, at_s in enumerate([1.0, 4.2, 4.6, 4.7]):
-            await sender.send(NOW + at_s, 9, one_message(row), spans)
-        await receiver.wait()
-        taught = [each.prompt.copies["receiver"].tolist() for each, _ in receiver.drain(9)]
+    sender = Sender(shards := Shards(1), Shard(0, 0, 1), lambda: NOW + 4.7)
+    for row, at_s in enumerate([1.0, 4.2, 4.6, 4.7]):
+        await sender.send(NOW + at_s, 9, one_message(row), np.zeros(9, SPAN))
+    taught = [each.prompt.copies["receiver"].tolist() for each, _ in shards.receiver.drain(9)]
     assert taught == [[0], [1], [2]]
 
 
