@@ -9,6 +9,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A shard's verdicts are {{ $value | humanizeDuration }} behind.
+      - alert: SkywatchAlertsStalled
+        expr: max(skywatch_alerts_stalled) > 0
+        for: 20s
+        labels: {severity: critical}
+        annotations:
+          summary: Alerts are not reaching a gateway, so its operators get none.
       - alert: SkywatchDatacenterLost
         # By most machines' account, since one that is cut off takes the others for lost.
         expr: avg by (datacenter) (max by (instance, datacenter) (skywatch_machine_up{datacenter!=""})) < 0.5

@@ -107,7 +107,7 @@ def test_the_rules_fire_for_lost_receivers_a_lost_data_centre_and_late_verdicts(
         assert unsure.returncode and "the old one may work on m1 " in unsure.stderr
         (tmp_path / "token").write_text(unsure.stdout)
         fleet.running["m3"].stop(signal.SIGKILL)
-        wait_until(lambda: "SkywatchVerdictsLate" in firing(), 120)
+        wait_until(lambda: firing() >= {"SkywatchVerdictsLate", "SkywatchAlertsStalled"}, 120)
         assert "the storage servers have no leader" in fleet.running["m2"].status()["problems"]
 
 
@@ -125,6 +125,7 @@ SOUND = {
     [
         ("DiskFilling", 'disk_days_until_full{instance="m1"}', "9 8 6 5"),
         ("VerdictsLate", 'gateway_lag_seconds{node="gateway-1"}', "1 1 30 90"),
+        ("AlertsStalled", 'alerts_stalled{node="gateway-1"}', "0 0 1 1"),
         ("Unmeasured", 'gateway_lag_seconds{node="gateway-1"}', "1 1 stale"),
         ("Unmeasured", 'scorer_lag_seconds{node="scorer-0a"}', "1 1 stale"),
         ("ReceiversLost", 'receivers{node="gateway-1",state="calibrated"}', "20 20 5 5"),

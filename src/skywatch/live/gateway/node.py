@@ -41,6 +41,8 @@ async def run(node: Node) -> None:
         group.create_task(count_receivers(node))
         lag = Gauge("skywatch_gateway_lag_seconds", "How far behind the slowest shard is here")
         lag.set_function(lambda: node.now() - gateway.feed.judged_through())
+        stalled = Gauge("skywatch_alerts_stalled", "1 while alerts are not arriving here")
+        stalled.set_function(gateway.alerts_stalled)
         runner = make_runner(gateway)
         await runner.setup()
         try:
