@@ -289,6 +289,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [no-alert-when-shard-stops](no-alert-when-shard-stops.md): No critical alert fired when both scorers of a shard hung
 - [no-altitude-false-incident](no-altitude-false-incident.md): An honest aircraft that reported no altitude got an incident
 - [no-fix-keeps-old-callsign](no-fix-keeps-old-callsign.md): An aircraft with no fix kept its old callsign
+- [no-rule-when-alerts-stop](no-rule-when-alerts-stop.md): With both dispatchers hung, no Prometheus rule fired
 - [node-stays-out](node-stays-out.md): `partial` outlasted a removed machine, and a cut-off node stayed without feeders
 - [noise-restores-coverage](noise-restores-coverage.md): Noise from receivers with no antenna ended a gap as `restored`
 - [notes-overwrite-each-other](notes-overwrite-each-other.md): Two consoles' notes overwrote each other
@@ -365,6 +366,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [retention-deletes-from-backup](retention-deletes-from-backup.md): Refreshing a backup let the retention delete what it held
 - [retention-drops-jammed-track](retention-drops-jammed-track.md): The retention deleted an open incident's track while the aircraft had no fix
 - [retry-keeps-old-site](retry-keeps-old-site.md): A corrected second try at joining kept the first site
+- [reused-id-reads-predecessor](reused-id-reads-predecessor.md): A new operator with a revoked one's id read its alerts and notes
 - [reused-name-holds-balance](reused-name-holds-balance.md): A machine added under a removed machine's name was no storage member for five minutes
 - [revocation-drops-unread](revocation-drops-unread.md): A revocation drops what a paused node has not yet read
 - [revoked-receiver-recorded-after-pause](revoked-receiver-recorded-after-pause.md): An ingest node that was paused took frames from revoked receivers

@@ -1,6 +1,6 @@
 # After an upgrade was undone and done again, `replay --sample` drew verdicts that it could not compute
 
-Found by an independent reading of the operator's tools, and shown in simulation.
+Found by an independent reading of the operator's tools, and then shown by an independent test: after going back to 2335af33, it ended in `KeyError: '4'`.
 
 **Cause.** Each engine's ticks were found by bisection, as if a cluster never went back. The runbook allows that until `upgrade --finish`, so the new engine's range could hold some of the old one's.
 

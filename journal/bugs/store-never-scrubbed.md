@@ -6,7 +6,7 @@ Found by a review of the limits that the manual admitted, and shown in simulatio
 
 **Fix.** The first archiver in line reads one segment every 20 s, round and round, and remembers its place. It mends damage from any machine's copy. With none, `status` has an alarm until the segment is sound again, also across restarts.
 
-At first a round went forwards. Above a million receptions a second, segments come faster than that, so it would never have begun again. It now goes from the newest back.
+At first a round went forwards. Above a million receptions a second, segments come faster than that, and so they do beside a slow store: an independent test at 1.5 s a request had no alarm after 420 s. It now goes from the newest back.
 
 **Cost.** Up to 4,320 segments are read from the store each day. A round takes up to two thirds of the archive's age, and longer at such rates. A scrub finds the loss of an only copy, but cannot undo it.
 

@@ -127,6 +127,13 @@ def test_tokens_and_webhooks_do_not_return_with_an_operators_id(registry):
     assert registry.operators["north"].webhooks == ()
 
 
+def test_a_revoked_operators_id_is_not_given_to_another_region(registry):
+    elsewhere = pack_region({"type": "Polygon", "coordinates": [[[5, 5], [6, 5], [6, 6], [5, 5]]]})
+    commit(registry, edits.revoke_operators, ["north"])
+    with pytest.raises(InputError, match="revoked operator's id"):
+        edits.put_operators(registry, [Operator("north", elsewhere)])
+
+
 def test_a_new_limit_keeps_the_webhooks(registry):
     webhook = Webhook(HOOK, "secret", since=7)
     commit(registry, edits.add_webhook, "north", HOOK, "secret", 7)

@@ -159,7 +159,13 @@ def revoke_hubs(registry: Registry, ids: Collection[str]) -> Change:
 
 def put_operators(registry: Registry, operators: Iterable[Operator]) -> Change:
     """An operator keeps its webhooks when its region changes."""
-    known = registry.operators
+    known, operators = registry.operators, [*operators]
+    for each in operators:
+        if (old := registry.all_operators.get(each.id, each)).revoked and old.region != each.region:
+            raise InputError(
+                f"{each.id!r} is a revoked operator's id, which keeps its alerts and notes. Give "
+                "another operator a new id. To bring it back, first add it with its last region"
+            )
     merged = (replace(o, webhooks=known[o.id].webhooks) if o.id in known else o for o in operators)
     return Change(operators=[each for each in merged if each != known.get(each.id)])
 
