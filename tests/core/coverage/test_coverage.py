@@ -10,8 +10,8 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.model.radios import RadioState
 from skywatch.live.learning.surveyor import load_roll, save_roll
 from tests.core.coverage.country import EVERYONE, LAT, LON, NOBODY, Country, beyond, grades_at
-from tests.support.damage import DAMAGES
 from tests.core.engine.stage import T0, Stage, cruise
+from tests.support.damage import DAMAGES
 
 
 def test_coverage_needs_no_traffic_and_reaches_further_out_higher_up():
