@@ -274,6 +274,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [model-folder-copied-whole](model-folder-copied-whole.md): `--model` copied every file in the model's folder to every machine
 - [moved-gap-untold](moved-gap-untold.md): An outage that moved was never told
 - [moved-receiver](moved-receiver.md): Correcting a receiver's site recorded some receptions twice
+- [moved-relay-exported-twice](moved-relay-exported-twice.md): What a counterless relay sent again was exported twice
 - [moved-replica-lets-old-disk-in](moved-replica-lets-old-disk-in.md): A replica that had moved away let an old disk past the gate
 - [namesake-taken-for-segment](namesake-taken-for-segment.md): Another history's folder of the same name was taken for a segment
 - [nats-fixes-refused](nats-fixes-refused.md): nats-server had mended losses that Skywatch's version still had

@@ -213,6 +213,16 @@ def test_a_connection_that_is_far_behind_and_redials_is_not_doubled(prompt_redia
     assert len(full) <= len(once(rows, np.zeros(0, np.int64))) <= len(full) + YOUNG_ROWS
 
 
+@pytest.mark.parametrize("later_s", [0.6, 4.4])
+def test_what_a_relay_sends_again_on_its_next_connection_is_not_doubled(later_s):
+    full = flying()
+    old, new = full[full["server_time"] < 24], full[full["server_time"] > 20]
+    new["connection"], new["server_time"] = 1, np.maximum(new["server_time"], 24) + later_s
+    rows = np.concatenate([stamped(old), stamped(new)])
+    rows["id"] = range(len(rows))
+    assert len(once(rows, np.zeros(0, np.int64))) == len(full)
+
+
 def test_a_new_connections_stamps_agree_with_an_old_ones_and_soon_equal_them():
     old = stamped(heard(np.random.default_rng(0), 0, 4, 0.5))
     new = stamped(old[20:].copy())

@@ -45,6 +45,7 @@ _ROW: Final = np.dtype(
         ("chosen", "i4"),
         ("named", "?"),
         ("telling", "?"),  # its stamp is whole, and its connection gave no equal row the same
+        ("telling_sequel", "?"),
     ],
     align=True,
 )
@@ -73,6 +74,7 @@ def once(rows: Array, named: Array) -> Array:
         found[stamped] = read
         unsure = read["receiver"][read["stamp"] < stamps.WHOLE]
         found["sequel"] = _sequels(rows, unsure)[suspected][order]
+        found["telling_sequel"] = _are_telling(found, keys[suspected][order], found["sequel"])
     found["named"] = pc.is_in(alike["id"].copy(), pa.array(named.copy()))
     _merge(found)
     roots = np.flatnonzero(found["root"] == np.arange(len(found)))
@@ -87,11 +89,8 @@ def once(rows: Array, named: Array) -> Array:
 def _read_stamps(rows: Array, keys: Array) -> Array:
     """Marks the telling ones. Their twins also show how early an undated backlog began, so that
     its first rows, whose own stamps prove nothing, can be lined up."""
+    rows["telling"] = _are_telling(rows, keys, rows["stamp"])
     keys = keys * _MIXER ^ rows["stamp"]
-    _, each, counts = np.unique(
-        keys * _MIXER ^ rows["connection"], return_inverse=True, return_counts=True
-    )
-    rows["telling"] = (rows["stamp"] >= stamps.WHOLE) & (counts[each] == 1)
     twins_sent = least_of_equals(keys, np.where(rows["telling"], sent(rows), np.inf))
     twins_sent[~rows["telling"]] = np.inf
     rows["slower_s"] = _slower_s(rows, keys, twins_sent)
@@ -100,6 +99,12 @@ def _read_stamps(rows: Array, keys: Array) -> Array:
     rows["opened"][placed] = np.minimum(began, rows["opened"])[placed]
     rows["queued"] = are_undated(rows) & (rows["flags"] & YOUNG != 0) & ~placed
     return rows
+
+
+def _are_telling(rows: Array, keys: Array, hashes: Array) -> Array:
+    keys = (keys * _MIXER ^ hashes) * _MIXER ^ rows["connection"]
+    _, each, counts = np.unique(keys, return_inverse=True, return_counts=True)
+    return np.asarray((hashes >= stamps.WHOLE) & (counts[each] == 1))
 
 
 def _slower_s(rows: Array, keys: Array, twins_sent: Array) -> Array:
@@ -361,7 +366,11 @@ def _may_be_twins(rows: Array, place: int, twin: int, stream: int) -> bool:
 @inner
 def _stamps_prove(row: Record, other: Record) -> bool:
     """The times must allow it too, or a stream that runs in a long circle would lose a lap."""
-    if not (row.stamp == other.stamp and row.telling and other.telling):
+    if min(row.stamp, other.stamp) < stamps.WHOLE:
+        same = row.sequel == other.sequel and row.telling_sequel and other.telling_sequel
+    else:
+        same = row.stamp == other.stamp and row.telling and other.telling
+    if not same:
         return False
     near = abs(_sent(row) - _sent(other)) <= _SLOWER_S + max(row.slower_s, other.slower_s)
     return bool(near or _is_undated(row) or _is_undated(other) or _have_met(row, other))
