@@ -65,7 +65,7 @@ async def stays_partial(stream, seconds):
         assert status["partial"]
 
 
-@pytest.mark.parametrize("world", ["powered off", "cut off", "paused"])
+@pytest.mark.parametrize("world", ["powered off", "cut off", "paused", "mended"])
 async def test_a_silent_one_does_until_its_receivers_feed_others(rig, door, monkeypatch, world):
     async def report_often(ingest, sending):
         while True:
@@ -81,11 +81,12 @@ async def test_a_silent_one_does_until_its_receivers_feed_others(rig, door, monk
         await stays_partial(stream, 2)
         for task in before:
             task.cancel()
+        answer = absentees.Answer.REFUSES if world == "mended" else answer
         after = tasks.create_task(report_often(0, [2] if world == "cut off" else [1, 2]))
         for each in (stream, await Stream.open(await rig.gateway("b"), "verdicts")):
             if world == "powered off":
                 assert await each.next("status", partial=False)
-            else:
+            elif each is stream or world != "mended":  # to a new one, all its ports just refuse
                 await stays_partial(each, 3)
         after.cancel()
 

@@ -2,7 +2,7 @@
 
 Its ingest logs go on without it, so the shards no longer miss it. But silence does not show that it
 is dead: it may be cut off or paused. Ports that refuse do, at the time of the loss. If they are
-silent too, it is waited for until its receivers have turned up elsewhere.
+silent too, it is dead if they still are once its receivers have turned up elsewhere.
 """
 
 import asyncio
@@ -38,28 +38,28 @@ class Absentees:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._stranded = Stranded()
-        self._answers: dict[str, set[Answer]] = {}  # of each lost machine's ports
-        self._known: set[str] = set()
+        self._inquests: dict[str, asyncio.Task[None]] = {}  # by lost machine
+        self._dead: set[str] = set()
         self._returned_at = -math.inf
 
     def may_hold_input(self) -> bool:
-        lost = self._node.newest_layout.lost
-        is_any_in_doubt = any(map(self._is_in_doubt, lost.values()))
-        has_returned = not self._known <= lost.keys()
+        layout = self._node.newest_layout
+        is_any_in_doubt = any(map(layout.takes_feeders, layout.lost.keys() - self._dead))
+        has_returned = not self._inquests.keys() <= layout.lost.keys()
         return is_any_in_doubt or has_returned or self._node.now() < self._returned_at + RETURN_S
 
     async def watch(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_receivers())
-            tasks.create_task(self._follow_losses())
-
-    def _is_in_doubt(self, lost: Lost) -> bool:
-        answers = self._answers.get(lost.machine.name, {Answer.OPENS})
-        return answers != {Answer.REFUSES} and any(
-            Answer.OPENS in answers or self._stranded.may_feed(node.index)
-            for node in lost.nodes
-            if "feed" in node.ports
-        )
+            while True:
+                lost = self._node.newest_layout.lost
+                for name in self._inquests.keys() - lost.keys():
+                    self._inquests.pop(name).cancel()
+                    self._dead.discard(name)
+                    self._returned_at = self._node.now()
+                for name in lost.keys() - self._inquests.keys():
+                    self._inquests[name] = tasks.create_task(self._prove_dead(lost[name]))
+                await asyncio.sleep(_LOOK_S)
 
     async def _follow_receivers(self) -> None:
         bus, stranded = self._node.store.bus, self._stranded
@@ -75,25 +75,28 @@ class Absentees:
                 if news := stranded.tell():
                     await bus.publish(_SUBJECT, news)
 
-    async def _follow_losses(self) -> None:
-        while True:
-            lost = self._node.newest_layout.lost
-            if self._known - lost.keys():
-                self._returned_at = self._node.now()
-            new, self._known = lost.keys() - self._known, {*lost}
-            self._answers = {name: it for name, it in self._answers.items() if name in lost}
-            await asyncio.gather(*(self._call_at(lost[name]) for name in new))
+    async def _prove_dead(self, lost: Lost) -> None:
+        """One that comes back sends its feeders on too, some seconds before the layout has it."""
+        until = uptime() + PROOF_S
+        while Answer.OPENS in (answers := await _call_at(lost)):
+            if uptime() > until:
+                return
             await asyncio.sleep(_LOOK_S)
+        if Answer.NONE in answers:
+            ingests = [node.index for node in lost.nodes if "feed" in node.ports]
+            while any(map(self._stranded.may_feed, ingests)):
+                await asyncio.sleep(_LOOK_S)
+            if await _call_at(lost) != answers:
+                return
+        self._dead.add(lost.machine.name)
 
-    async def _call_at(self, lost: Lost) -> None:
-        """At its storage too, since an ingest node that is cut off closes its own ports."""
-        nodes = (node for node in lost.nodes if node.role in (Role.INGEST, Role.STORAGE))
-        ports = [min(node.ports.values()) for node in nodes if node.ports]
-        until, answers = uptime() + PROOF_S, {Answer.OPENS}
-        while Answer.OPENS in answers and uptime() < until:
-            knocks = (asyncio.to_thread(_knock, lost.machine.host, port) for port in ports)
-            answers = self._answers[lost.machine.name] = {*await asyncio.gather(*knocks)}
-            await asyncio.sleep(_LOOK_S)
+
+async def _call_at(lost: Lost) -> set[Answer]:
+    """At its storage too, since an ingest node that is cut off closes its own ports."""
+    nodes = (node for node in lost.nodes if node.role in (Role.INGEST, Role.STORAGE))
+    ports = (min(node.ports.values()) for node in nodes if node.ports)
+    knocks = (asyncio.to_thread(_knock, lost.machine.host, port) for port in ports)
+    return {*await asyncio.gather(*knocks)}
 
 
 def _knock(host: str, port: int) -> Answer:
