@@ -13,7 +13,7 @@ from skywatch.base import hexagons
 from skywatch.cluster.logs import INTERFERENCE
 from skywatch.core.engine.outcome import TRACK_POINT
 from skywatch.formats.alerts import AreaEvent
-from skywatch.formats.reports import Account, Flight, Footprint, Passes, encode_passes, total
+from skywatch.formats.reports import Account, Flight, Footprint, Passes, Place, encode_passes, total
 from skywatch.live.gateway.reports.report import make_report
 from skywatch.live.gateway.reports.source import locate
 from tests.live.delivery.outcomes import EAST, WEST, with_fix, without_fix
@@ -169,3 +169,16 @@ async def test_interference_adds_up_by_hour_and_day_as_it_is_counted(rig):
     assert await at_west(0, 24) == (50, 4, "medium")
     for bad in ("since=0&until=1e9", "since=nan", "until=inf", "since=9000&until=1", "day=1"):
         assert (await api.gateway.get(f"/v1/interference?{bad}")).status == 400
+
+
+@pytest.mark.parametrize(("spared_lat", "is_wide"), [(50.6, False), (49.4, True)])
+def test_aircraft_that_fly_off_with_no_fix_count_unless_others_there_have_one(spared_lat, is_wide):
+    circle = {"struck_lat": 50, "struck_lon": 8, "struck_radius_km": 26, "incident_count": 0}
+    times = {"issued": 480, "spoofed_from": 0, "spoofed_until": 480}
+    event = AreaEvent(area_event="area-000001-1", state="opened", **circle, **times)
+    flights = [Flight(f"{n:06x}", 0, 480, no_fix=True) for n in range(11)]
+    for number, flight in enumerate(flights):
+        flight.was_at(Place(0, 49.8, 8, 1, None))
+        flight.was_at(Place(480, 51 if number < 3 else 50.2, 8, 1, None))
+    account = Account("", flights, Footprint([(49.8, 8), (50.2, 8)], [(spared_lat, 8)]))
+    assert (make_report(event, account, "west")["area"]["radius_km"] > 50) == is_wide

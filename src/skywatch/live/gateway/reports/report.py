@@ -8,8 +8,8 @@ from msgspec.structs import asdict
 
 from skywatch.core.engine.tracking.no_fix import STANDS_S
 from skywatch.formats.alerts import AreaEvent
-from skywatch.formats.reports import Account, Flight
-from skywatch.live.delivery.stories import circle, points
+from skywatch.formats.reports import Account, Flight, Footprint
+from skywatch.live.delivery.stories import circle, length, points
 from skywatch.live.gateway.reports.notam import draft_notam
 from skywatch.live.gateway.reports.source import locate
 
@@ -22,7 +22,7 @@ _CIRCLE = "lat", "lon", "radius_km"
 def make_report(event: AreaEvent, account: Account, operator: str) -> dict[str, Any]:
     """All regions' flights give its area, levels and source. Only the operator's are listed."""
     flights = _whole(account.flights)
-    places = [(at.lat, at.lon) for each in flights for at in (each.first, each.last) if at]
+    places = [at for each in flights for at in _affected_at(each, event, account.footprint)]
     area = event.struck_lat, event.struck_lon, event.struck_radius_km
     if len(places) >= max(len(flights), 1):  # half of them were placed
         area = circle(points(places))
@@ -41,6 +41,21 @@ def make_report(event: AreaEvent, account: Account, operator: str) -> dict[str, 
         "flights": [_told(each) for each in flights if operator in each.operators],
     }
     return report | {"notam": draft_notam(report)}
+
+
+def _affected_at(
+    flight: Flight, event: AreaEvent, footprint: Footprint | None
+) -> list[tuple[float, float]]:
+    """Its first place and its last, unless it has flown on with no fix, past others with theirs."""
+    places = [(at.lat, at.lon) for at in (flight.first, flight.last) if at]
+    if flight.spoofed or not (places and footprint and footprint.spared):
+        return places
+
+    def nearest_km(others: list[tuple[float, float]]) -> float:
+        return float(length(points(others) - points(places[-1:])).min())
+
+    beyond_km = nearest_km([(event.struck_lat, event.struck_lon)]) - event.struck_radius_km
+    return places[:1] if nearest_km(footprint.spared) < beyond_km else places
 
 
 def _dates(flight: Flight, event: AreaEvent) -> bool:
