@@ -174,6 +174,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [first-repeat-takes-verdict](first-repeat-takes-verdict.md): With no counters, a first repeat took over the verdict of the sending before
 - [first-repeat-two-seqs](first-repeat-two-seqs.md): A first repeat took two `seq`s when its copies came out of order
 - [first-seen-in-spot-convicts](first-seen-in-spot-convicts.md): An aircraft that took off in a spot, on an address in use, got an incident
+- [fixless-leavers-stretch-notam](fixless-leavers-stretch-notam.md): Aircraft that never regain their fix stretch a NOTAM
 - [flicker-hides-jump](flicker-hides-jump.md): Without clocks, a jump that flickered before it held was never alerted
 - [flickering-spoof-cleared](flickering-spoof-cleared.md): A spoof that flickered was cleared while it went on
 - [freeze-at-outage-unjudged](freeze-at-outage-unjudged.md): An aircraft that froze as an outage began got no verdict on its first messages after it
@@ -267,6 +268,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [merged-event-starts-late](merged-event-starts-late.md): Jamming that took in an event of spoofing lost its start
 - [merged-events-miscount](merged-events-miscount.md): After two area events merged, the counts of both were wrong
 - [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
+- [merger-hides-note](merger-hides-note.md): An event's note could not be found once the event merged
 - [milliseconds-read-as-seconds](milliseconds-read-as-seconds.md): A time in milliseconds gave an empty answer
 - [misdated-backlog-convicts](misdated-backlog-convicts.md): An honest aircraft got an incident if every counter misdated its backlog alike
 - [missing-spool-files-stall-feeder](missing-spool-files-stall-feeder.md): Each deleted spool file held up live frames for 30 s

@@ -52,6 +52,20 @@ async def test_jamming_alone_can_be_marked_and_found_again_and_alarms_when_it_sp
     await expect(page.locator("#event")).to_contain_text("Was acknowledged, then began to spoof.")
 
 
+async def test_an_events_note_is_shown_on_the_jam_that_it_merges_into(opened):
+    rig, page = opened
+    await say(rig, *ring(12, "opened"))
+    await page.goto("/#token=west")
+    await page.locator("article h3 a").click()
+    await page.get_by_label("Note").fill("tower told")
+    await page.get_by_role("button", name="Save note").click()
+    await expect(page.locator("#event q")).to_have_text("tower told")
+    jam(rig)
+    await page.locator("dt:text('Merged into') + dd a").click()
+    await expect(page.locator("#event h2")).to_contain_text("Jamming")
+    await expect(page.locator("#event q")).to_have_text("tower told")
+
+
 async def test_an_event_that_keeps_growing_stays_acknowledged(opened):
     rig, page = opened
 

@@ -67,6 +67,7 @@ export class EventPage {
       html("h2", {}, titleOf(event), badge(item, now)),
       markButtons(item, app),
       markNote(item, app),
+      this.page.value?.merged?.filter(({ note }) => note).map(earlierNote),
       html("p", { class: "line" }, newcomers(item, now)),
       facts([
         ["Jamming", jams && !event.merged_into && jamming],
@@ -91,6 +92,11 @@ export class EventPage {
       jams && event.state === "opened" && withoutFix(app, ({ aircraft }) => jammed.has(aircraft)),
     );
   }
+}
+
+function earlierNote({ area_event, note, noted_by }) {
+  const part = link({ event: area_event }, "a part of this event");
+  return quiet(`Noted by ${noted_by} on `, part, ": ", html("q", {}, note));
 }
 
 function row(incident) {

@@ -55,6 +55,8 @@ async def area_event(request: web.Request) -> web.Response:
         return geojson.response(head, [_marked(gateway, operator, event), *incidents])
     async with gateway.patience():
         account = await request.app[INDEX].ask(lambda history: history.account(event.area_event))
+        merged = await request.app[INDEX].ask(lambda history: history.merged_into(event.area_event))
+    head["merged"] = [{"area_event": name} | gateway.marks.told(operator, name) for name in merged]
     own = {each.aircraft for each in account.flights if each.no_fix and operator in each.operators}
     head["no_fix_aircraft"] = sorted(own)
     return json_response(head | _marked(gateway, operator, event) | {"incidents": incidents})

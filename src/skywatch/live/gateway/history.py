@@ -44,6 +44,7 @@ CREATE TABLE IF NOT EXISTS labels# (
     label, incident, crc, PRIMARY KEY (label, incident)
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS events# (event PRIMARY KEY, summary, crc) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS mergers# (heir, event, crc, PRIMARY KEY (heir, event)) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS noticed# (
     operator, time, event, crc, PRIMARY KEY (operator, time, event)
 ) WITHOUT ROWID;
@@ -190,6 +191,11 @@ class AlertTables:
         row = self._find("events# WHERE event = ?", name)
         return _event(row[1]) if row else None
 
+    def merged_into(self, name: str) -> list[str]:
+        """The events that have become part of this one, by however many steps."""
+        found = [row[1] for row in self._search("SELECT * FROM mergers# WHERE heir = ?", [name])]
+        return [each for merged in found for each in (*self.merged_into(merged), merged)]
+
     def account(self, name: str) -> Account:
         """All that has been saved of an area event's flights."""
         query = "SELECT * FROM flights# WHERE key > ? AND key < ?"
@@ -280,6 +286,7 @@ class AlertTables:
         for operator in notice.seqs:
             self._insert("noticed#", operator, time, name)
         if event.merged_into:
+            self._insert("mergers#", event.merged_into, name)
             for _, incident in [*self._search("SELECT * FROM labels# WHERE label = ?", [name])]:
                 self._insert("labels#", event.merged_into, incident)
             self._add_account(replace(self.account(name), area_event=event.merged_into))
