@@ -49,3 +49,11 @@ def test_it_lasts_while_late_copies_keep_coming(then):
         assert congestion.lasted_s == second - 97.5
     congestion.note(copies(*then), 113.0)
     assert not congestion.lasted_s
+
+
+@pytest.mark.xfail(reason="delay-not-shown", strict=True, raises=AssertionError)
+def test_a_crowd_with_no_counters_whose_flow_falls_to_a_third_may_be_behind_a_queue():
+    congestion = Congestion()
+    for second in range(100, 170):
+        congestion.note(copies(([*range(40)] * (30 if second < 160 else 10), 0)), second)
+    assert congestion.lasted_s

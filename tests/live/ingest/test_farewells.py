@@ -10,6 +10,7 @@ import struct
 import pytest
 
 from skywatch.live.ingest import node as ingest
+from skywatch.live.ingest.sweep import Feeders
 from tests.core.intake.streams import hello
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import cut_off, messages
@@ -87,3 +88,18 @@ async def test_a_node_that_is_cut_off_and_full_sends_its_feeders_on(monkeypatch)
             patch.setattr("skywatch.live.ingest.recorder.MOST_IN_MEMORY", -1)
             await until(reader.at_eof)
         rig.world.cuts.clear()
+
+
+@pytest.mark.xfail(reason="flap-drops-feeders-backlog", strict=True, raises=TimeoutError)
+async def test_a_feeders_buffer_stops_filling_as_soon_as_its_cut_is_mended(monkeypatch):
+    """Its kernel's sixth resend comes over 6 s after its fifth."""
+    admitted, add = [], Feeders.add
+    monkeypatch.setattr(Feeders, "add", lambda self, new: (admitted.append(new), add(self, new)))
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        await until(lambda: rig.nodes[0].facts.get("feeders"))
+        feeder = writer.get_extra_info("socket")
+        with cut(admitted[0].socket):
+            writer.write(messages([0]))
+            await until(lambda: feeder.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[2] >= 5)
+        await until(lambda: rig.serials(0), timeout_s=2)

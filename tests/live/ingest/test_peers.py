@@ -233,3 +233,17 @@ def test_two_connections_that_will_not_part_raise_an_alarm_for_as_long_as_that_l
     for _ in range(120):
         assert network.run(1) == [2, 0, 0]
         assert network._peers[0].pairs.unparted == 1
+
+
+def test_a_connection_that_has_just_come_from_the_next_node_does_not_yet_stand_in_for_the_other():
+    def said(ingest, domain, rows):
+        bits = as_bits(np.array(rows, int))
+        return Report(ingest, True, 1, bits, np.zeros(0), np.zeros(0), domain=domain)
+
+    node, sent_on = Peers(1, "x"), []
+    for second in range(30):
+        has_moved = second >= 20
+        node.hear([said(0, "x", [] if has_moved else [7]), said(2, "y", [])])
+        connections = [(7, "old"), (7, "new")][: 1 + has_moved]
+        sent_on += [second] * len(node.to_send_on(connections, np.array([7]), slow=False))
+    assert sent_on == [23]

@@ -64,6 +64,11 @@ class Pairs:
         self.exposed, self.parting = bool(exposed.any()), bool(awaited.any())
         self.unparted = int(np.sum(together & ~awaited & (pairs["twice"] > PARTED_REPORTS)))
 
+    def put_off(self, receivers: Array) -> None:
+        """Those with a new connection, which lacks what the older has yet to bring."""
+        wait = self._pairs["wait"]
+        wait[receivers] = np.maximum(wait[receivers], _FIRST_ASKING_REPORTS - 1)
+
     def are_single(self, receivers: Array) -> Array:
         return np.asarray(self._pairs["twice"][receivers] == 0)
 

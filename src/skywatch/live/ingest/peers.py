@@ -70,6 +70,7 @@ class Peers:
         self._asked: set[int] = set()
         self._refuges: set[int] = set()  # the nodes on other machines that are well
         self.pairs = Pairs()
+        self._paired: set[tuple[int, object]] = set()  # connections with another to this machine
         self._even = 0  # the last report at which this node had no more than its share
 
     def hear(self, reports: Iterable[Report]) -> None:
@@ -139,6 +140,9 @@ class Peers:
         beside = [np.flatnonzero(np.unpackbits(r.connected)) for r in self._reports(here=True)]
         doubled = np.flatnonzero(np.bincount(np.concatenate([sending, *beside])) > 1)
         self.pairs.note(here, elsewhere, sending, doubled, self._count - self._changed)
+        paired: set[tuple[int, object]] = {connections[at] for at in np.flatnonzero(here[own] > 1)}
+        self.pairs.put_off(np.array([row for row, _ in paired - self._paired], np.int64))
+        self._paired = paired
         chosen = self._to_part(connections) if here.max(initial=0) > 1 else {}
         if not self._feeders or self._count - self._changed < SETTLED_REPORTS:
             return list(chosen.values())
