@@ -35,11 +35,9 @@ One file for each: how it showed, its cause, and what was tried.
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
-- [receipts-before-slices](receipts-before-slices.md): A dying ingest node's last entry reaches scorers 6 s late
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for half an hour is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
-- [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
@@ -54,7 +52,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
 - [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
 - [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
-- [unknown-uuid-refused-unproved](unknown-uuid-refused-unproved.md): A node with no majority refused a newly enrolled feeder unread
 - [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
 
 ## Cured, or stated as a limit
@@ -316,6 +313,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [page-answers-for-dead-connection](page-answers-for-dead-connection.md): A dead connection answered for a working receiver
 - [parked-aircraft-open-jamming](parked-aircraft-open-jamming.md): Parked aircraft were tracked, and opened a jamming event
 - [parted-echo-doubles](parted-echo-doubles.md): An echo that a freeze parted from its original was taken for a repeat
+- [parting-loses-frames](parting-loses-frames.md): Parting a receiver's two connections could lose frames
 - [passing-error-drops-spool](passing-error-drops-spool.md): A passing error made `skywatch feed` give up a sound spool
 - [paused-machine-keeps-old-time](paused-machine-keeps-old-time.md): A paused machine stayed behind cluster time
 - [period-drops-jammed-frames](period-drops-jammed-frames.md): A period left out the frames of jammed aircraft
@@ -331,6 +329,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [quiet-sky-hides-gross-spoof](quiet-sky-hides-gross-spoof.md): In a nearly empty sky, an aircraft that entered 200 km out was not alerted
 - [read-only-backup](read-only-backup.md): A cluster restored from a read-only backup never started
 - [rebooted-decoder-goes-unread](rebooted-decoder-goes-unread.md): `skywatch feed` ignores a decoder for 150 s after its power cut
+- [receipts-before-slices](receipts-before-slices.md): A dying ingest node's last entry reaches scorers 6 s late
 - [receipts-delay-live-copies](receipts-delay-live-copies.md): A healthy node dropped live copies for a log that had a backlog
 - [receivers-uncounted-without-first-gateway](receivers-uncounted-without-first-gateway.md): With the first gateway down, no receivers were counted
 - [reception-in-two-verdicts](reception-in-two-verdicts.md): With two connections and a paused node, one reception was named by two verdicts
@@ -372,6 +371,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [reused-id-reads-predecessor](reused-id-reads-predecessor.md): A new operator with a revoked one's id read its alerts and notes
 - [reused-name-holds-balance](reused-name-holds-balance.md): A machine added under a removed machine's name was no storage member for five minutes
 - [revocation-drops-unread](revocation-drops-unread.md): A revocation drops what a paused node has not yet read
+- [revoked-feeder-judged-after-cut](revoked-feeder-judged-after-cut.md): What a revoked feeder sent to a cut-off data centre was judged
 - [revoked-receiver-recorded-after-pause](revoked-receiver-recorded-after-pause.md): An ingest node that was paused took frames from revoked receivers
 - [revoked-token-works-after-freeze](revoked-token-works-after-freeze.md): A gateway that was paused served a revoked token
 - [revoked-token-works-when-cut-off](revoked-token-works-when-cut-off.md): A gateway that was cut off served a revoked token
@@ -389,6 +389,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [second-passing-error-drops-spool](second-passing-error-drops-spool.md): A second passing error still cost `skywatch feed` a file of its spool
 - [second-rejoin-leaves-replica-deaf](second-rejoin-leaves-replica-deaf.md): A server that joined its lanes in two steps heard no leader in some
 - [second-remove-hangs](second-remove-hangs.md): A second `machines remove` hung for good
+- [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
 - [shared-address-called-wild](shared-address-called-wild.md): Honest aircraft that share an address were convicted of hopping
@@ -418,6 +419,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [spoofed-start-hides-drag](spoofed-start-hides-drag.md): Spoofed aircraft at a start left good clocks ten times coarser for minutes
 - [spoofed-start-never-alerted](spoofed-start-never-alerted.md): If most aircraft had offsets of their own when clocks were learned, none was alerted
 - [spoofed-twice-silent](spoofed-twice-silent.md): An aircraft spoofed to one place a second time got no verdicts
+- [spool-late-under-on-time](spool-late-under-on-time.md): After an outage, no status covered what `skywatch feed` still held
 - [stale-folder-balance](stale-folder-balance.md): From a folder that was not served, `machines balance` moved nothing
 - [stale-mark-after-cut](stale-mark-after-cut.md): After a cut, a gateway showed a mark that had been replaced
 - [stale-now](stale-now.md): "Now" showed a minute-old offset beside `clean`
@@ -468,6 +470,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [undated-backlog-takes-seq](undated-backlog-takes-seq.md): An undated backlog's old message took the next seq
 - [uneven-connections-double](uneven-connections-double.md): With no counter, a slower second connection doubled the receptions of repeated bytes
 - [unheard-jam-is-ended](unheard-jam-is-ended.md): A jam whose receivers dropped out was declared ended
+- [unknown-uuid-refused-unproved](unknown-uuid-refused-unproved.md): A node with no majority refused a newly enrolled feeder unread
 - [unreached-id-blocks-others](unreached-id-blocks-others.md): One operator's unreached id stopped others from resuming
 - [unreached-id-gives-silence](unreached-id-gives-silence.md): An unreached event id gave no verdicts, and said that all was on time
 - [unreached-seq-skips-alerts](unreached-seq-skips-alerts.md): An unreached `seq` was accepted during a storage fault

@@ -6,4 +6,6 @@ Found by an independent test of [a fix](sent-on-feeder-loses.md). Three machines
 Between machines, the TLS handshake must now complete too. The feeder was then sent away after 1.7 s, within the promised 3. The cost is that two frozen servers there look like a
 cut, as they did before. A firewall that rejects connections still looks like dead servers, so the node keeps its feeders, whose frames are late but not lost.
 
+A cut-off node has since come to [keep its feeders anyway](sent-on-feeder-loses.md). All that such a firewall now changes is that it takes new ones too.
+
 Test: `test_a_proxy_that_takes_the_connection_does_not_put_its_machine_in_reach` in tests/storage/log/test_store.py.

@@ -5,17 +5,29 @@ Statuses were on time from 68 to 93 s, and 101 verdicts then came up to 57 s lat
 
 **Cause.** An heir keeps a lost machine's reception log level with the clock, so the shards stop missing it. That took silence for death.
 
-**Fix.** Each gateway says `partial` while a lost machine may hold input, and for 5 s after it returns or is removed. The only proof that it takes none is that its feed port refuses, at the time of the loss.
+**First fix.** Each gateway says `partial` while a lost machine may hold input, and for 5 s after it returns or is removed. The only proof that it takes none is that its feed port refuses, at the time of the loss.
 A later refusal is none, since a machine that comes back first closes its ports. It is the gateway that says so, and not the log, so that nothing else waits for the machine.
 In the same case again, `partial` held from 2 s into the cut until 15 s after it.
 
 Sending feeders on before the healing was rejected on paper: it loses frames, and what the machine already held is just as late.
 
-**Open.** Two promises meet here. Healing is to end `partial`, but a machine that has lost its power is as silent as one that is cut off. Then `partial` now stays until it returns, or is removed or replaced.
-That is the safer one to break. Also:
+**That broke another promise.** Healing is to end `partial`, but a machine that has lost its power is as silent as one that is cut off, so `partial` stayed for good.
 
-- A firewall that answers with resets makes a living machine seem dead.
-- What a dead machine's disk holds is judged when it returns, and no status covers the wait.
-- An `export` meanwhile lacks what the machine holds, and exits 0.
+**Second fix.** The machines are alike, but their feeders are not. One that is cut off keeps its feeders, and now takes no new ones. One without power loses them to the others.
+So gateways keep each ingest node's last report, strike off each receiver that another machine hears, and tell gateways that start later. With none left, a silent machine counts as dead.
 
-**Tests.** tests/live/gateway/test_absentees.py, whose last is expected to fail.
+| other options | why not |
+| --- | --- |
+| A machine that is cut off sends its feeders away before it can be healed. | What it already holds is just as late. |
+| Most of its receivers have moved. | The rest may still reach it. |
+
+**Wrong guess:** that this was enough. As the cut was mended, the machine found its log taken and stopped, which sent its feeders on. `partial` ended 11 s before the layout had it back, and 113 verdicts were late under no status.
+A gateway now knocks again once they have moved, and any new answer keeps `partial`. It also knocks at storage, since a living ingest node's closed port refuses too.
+
+**Open.** `partial` still stays until the machine returns or is removed, if all gateways have restarted together, or if a receiver that fed only that machine never comes back. In the second case the two worlds are truly alike. Also:
+
+- A firewall that answers with resets makes a living machine seem dead. So does its restart, to a gateway that starts just then.
+- What a dead machine's disk holds is judged when it returns, and no status covers the wait. Nor does any cover a cut-off machine that has filled up and sent its feeders on, or a paused virtual machine's sockets.
+- An `export` meanwhile lacks what the machine holds, since that is not yet recorded. It names the lost machine, and exits 0. Failing would deny every export for as long as a machine is dead.
+
+**Tests.** tests/live/gateway/test_absentees.py, whose last is expected to fail, and `test_a_machine_that_could_be_healed_keeps_its_feeders_and_takes_no_more`.

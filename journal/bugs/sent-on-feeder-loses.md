@@ -1,6 +1,6 @@
 # A feeder that a node sends on loses frames, with no crash
 
-Open for a node that is cut off, or stays behind for minutes. Found by the project's own fault runs, which lost 1,711 and 181 receptions
+Cured, but for a node that stops or is full, which is a limit. Found by the project's own fault runs, which lost 1,711 and 181 receptions
 [on a choked link](../live-first.md#closing-a-port-on-a-full-link). Besides, a plain Beast feeder with one connection drops what it
 hears while it dials again. So a node now sends it away only if another may serve it better.
 
@@ -35,17 +35,18 @@ the rest. The same run then lost none.
 A closed connection gives up 100 s after its first resend, though. We also sent feeders away after a whole machine's pause of up to 45 s, which saved 96 frames in one run. An independent test paused it again for 18 s, so
 that one resend was lost, and five of five readsb feeders lost all of the first 30 s. We undid that. After a cut it is done only if two more resends fit, which means up to 23 s, and [only to a busy feeder](flap-drops-feeders-backlog.md).
 
-**What is left.** After a longer cut or a pause, a feeder loses what overflows its buffer before its kernel resends. Only its own timer, or an ICMP message, which takes privileges to send, can bring that resend about.
+**Not when it is slow, and then not when it is cut off.** A slow node first kept only connections for two minutes, and a cut-off machine still sent all away, because the guarantees promised that.
+But losing nothing is the stronger promise. Both now close their ports and keep their plain feeders until they are full, as a cut-off data centre did. The farewell that waited for the path
+[is gone](flap-drops-feeders-backlog.md). A node whose clock is behind its log keeps them too. Its parcels never seemed to age, and so never reached the disk; now they do.
 
-A node that is slow or alone behind used to send every feeder away too. It now sends a plain connection on only if a node that is well has just said that the same receiver is sending to it.
-It keeps the rest for two minutes, or until it is full, and holds what they send. The cost is that what only they hear is late for that long, under `partial`.
-Keeping them for good would leave a node that has too many feeders behind for good.
+The rig's "cut-off nodes send feeders on" became two checks: they keep those that they have, and take no new ones.
 
-A node that is cut off, in a cluster without data centres, still sends all away at once, since that is promised. So does one that stops. They lose what they hear
-until they have dialled another. Beast cannot open a new connection before the old one ends, so only a second connection or `skywatch feed` avoids both the loss and the delay.
+**Cost.** What only those receivers hear is late for the whole cut, under `partial`, and is on one disk meanwhile. In `local --world small --seed 5 cut-ingest-machine`, of 20 s, it waited up to 20.5 s, and all else 2.3 s.
+A node with too many feeders stays behind until it is full, or is stopped.
 
-Tests: tests/live/ingest/test_farewells.py, and `test_correcting_a_site_keeps_its_connection_and_loses_nothing`, `test_feeders_stay_and_lose_nothing_while_no_node_has_a_majority` and `test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them` in tests/live/ingest/test_node.py.
-In tests/live/ingest/test_peers.py, those about an only plain connection. For what is left, `test_an_only_plain_connection_loses_nothing_to_a_cut` in tests/live/ingest/test_farewells.py is expected to fail.
+**What is left.** A node that stops, or is full, must still send its feeders away. They lose what they hear until they have dialled another, since Beast cannot open a new connection before the old one ends.
+
+Tests: tests/live/ingest/test_farewells.py, and those about feeders that stay in test_node.py and test_peers.py.
 
 **The two worlds.** A feeder hears nothing between its two connections, or it hears a frame and drops it. The cluster gets the same bytes. The safe answer is to count that time as no listening, so its silence is no evidence: each
 connection starts a new uptime (tests/core/intake/test_uptimes.py).
