@@ -159,6 +159,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [failed-backup-hides-damage](failed-backup-hides-damage.md): A failed `backup` made a damaged folder look whole
 - [failed-disk-crashes-serve](failed-disk-crashes-serve.md): A machine that was healed for its failed disk ended its own `serve`
 - [failed-disk-never-healed](failed-disk-never-healed.md): A machine with a failed disk was never healed
+- [faint-aircraft-dates-end](faint-aircraft-dates-end.md): A faint aircraft's next position dated the end of a jam
 - [far-bad-fix-convicts](far-bad-fix-convicts.md): One bad fix, far out, opened an incident if it waited in a backlog
 - [far-offset-not-surveyed](far-offset-not-surveyed.md): An offset that throws every claim far from the receivers went unalerted
 - [fast-spoof-never-alerted](fast-spoof-never-alerted.md): A claim that moved at 1,500 m/s was never alerted

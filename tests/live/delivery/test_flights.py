@@ -95,3 +95,11 @@ def test_a_level_from_before_the_jam_is_not_a_flights_level(sent_m, levels_ft):
     flights.take(replace(outcome(), no_fix=listed, tracks=point(0x100, WEST, time=BEGAN + 4)), None)
     flight = flights._followed[0x100].flight
     assert (flight.levels_ft, flight.last.altitude_ft) == (levels_ft, levels_ft and levels_ft[0])
+
+
+def test_a_flight_is_not_affected_for_the_silence_before_its_next_position():
+    flights = Flights()
+    for after_s, regained in (10, False), (60, True):
+        listed = without_fix(1, BEGAN, BEGAN + after_s, regained=regained)
+        flights.take(replace(outcome(), no_fix=listed), None)
+    assert flights._followed[0x100].flight.until == BEGAN + 12

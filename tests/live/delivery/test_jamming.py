@@ -268,3 +268,17 @@ def test_aircraft_that_lose_their_fix_at_once_on_both_sides_of_a_jammer_are_one_
     sky.lose(5, centre=(50, 9.9))
     sky.run(10)
     assert sky.told() == [OPENED] and sky.notices[0].event.no_fix_count == 10
+
+
+def test_an_aircraft_that_is_next_heard_long_after_does_not_date_the_end():
+    sky = Sky()
+    sky.lose(20)
+    sky.lose(1)
+    sky.run(30)
+    faint, stopped = sky.listed.pop(), sky.now
+    sky.listed[0]["regained"] = faint["regained"] = True
+    sky.run(18)
+    sky.listed.append(faint)
+    sky.run(100)
+    assert sky.told() == [OPENED, ENDED]
+    assert sky.notices[-1].event.spoofed_until == pytest.approx(stopped, abs=2)

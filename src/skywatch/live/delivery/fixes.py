@@ -111,7 +111,7 @@ class Fixes:
     def __init__(self) -> None:
         self._listed: dict[int, tuple[float, bytes, set[str]]] = {}  # time, NO_FIX and operators
         self._counted: deque[tuple[float, Array]] = deque()  # FIXED rows, and when they were issued
-        self._regained: dict[int, float] = {}  # when each of the last few got its fix back
+        self._regained: dict[int, tuple[float, float]] = {}  # first heard with a fix; last without
         self._tracked: dict[int, tuple[float, float, float]] = {}  # time, latitude and longitude
         self._began = math.inf
 
@@ -128,8 +128,12 @@ class Fixes:
                 operators[row].add(operator)
         for listing, own in zip(outcome.no_fix, operators, strict=True):
             if listing["regained"]:
-                self._listed.pop(int(listing["aircraft"]), None)
-                self._regained[int(listing["aircraft"])] = float(listing["time"])
+                time, last = (
+                    float(listing["time"]),
+                    self._listed.pop(int(listing["aircraft"]), None),
+                )
+                until = min(time, float(last[0]) + no_fix.EVERY_S) if last else 0.0
+                self._regained[int(listing["aircraft"])] = time, until
             elif listing["corroborated"]:
                 self._regained.pop(int(listing["aircraft"]), None)
                 self._listed[int(listing["aircraft"])] = listing["time"], listing.tobytes(), own
@@ -142,8 +146,9 @@ class Fixes:
         return _newest([each for _, each in self._counted], [*self._listed, *but])
 
     def regained(self, aircraft: set[str], since: float) -> dict[int, float]:
-        """When those of these aircraft got their fix back that have, since then."""
-        return {a: t for a, t in self._regained.items() if t >= since and f"{a:06x}" in aircraft}
+        """Those of these that got their fix back since then, and until when each had none, or 0."""
+        found = self._regained.items()
+        return {a: until for a, (time, until) in found if time >= since and f"{a:06x}" in aircraft}
 
     def scene(self, now: float, judged: float) -> Scene | None:
         """None until all have been counted. The slowest shard has had its input up to `judged`."""
@@ -153,7 +158,7 @@ class Fixes:
         while self._counted and self._counted[0][0] < since - _COUNTED_S:
             self._counted.popleft()
         self._listed = {name: each for name, each in self._listed.items() if each[0] >= since}
-        self._regained = {a: t for a, t in self._regained.items() if t >= judged - QUIET_S}
+        self._regained = {a: t for a, t in self._regained.items() if t[0] >= judged - QUIET_S}
         self._tracked = {name: each for name, each in self._tracked.items() if each[0] >= since}
         if not self.has_counted_all(now):
             return None

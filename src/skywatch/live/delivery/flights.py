@@ -53,11 +53,17 @@ class Flights:
     def take(self, outcome: Outcome, routes: Routes | None) -> None:
         followed, listings, verdicts = self._followed, outcome.no_fix, outcome.verdicts
         for listing in listings[listings["corroborated"]]:
+            if listing["regained"]:  # after a silence, it may have had its fix for long
+                if each := followed.get(int(listing["aircraft"])):
+                    until, time = each.flight.until, float(listing["time"])
+                    each.flight.until = round(max(until, min(time, until + no_fix.EVERY_S)), 3)
+                continue
             heard = float(listing["route_true_lat"]), float(listing["route_true_lon"])
             flight = self._add(_listed(listing), heard).flight
             if listing["callsign"]:
                 flight.callsign = callsign_of(int(listing["callsign"]))
-        for operator, row in routes.no_fix.pairs(listings["corroborated"]) if routes else ():
+        standing = listings["corroborated"] & ~listings["regained"]
+        for operator, row in routes.no_fix.pairs(standing) if routes else ():
             followed[int(listings["aircraft"][row])].flight.operators |= {operator}
         suspects = verdicts[verdicts["verdict"] == Verdict.SUSPECT]
         for head, time in zip(suspects["head"].tolist(), suspects["time"].tolist(), strict=True):

@@ -70,7 +70,7 @@ class Area:
 
     @cached_property
     def regained(self) -> dict[int, float]:
-        """Its last aircraft that got their fix back, wherever they were, and when."""
+        """Its last aircraft that got their fix back, wherever they were. See `Fixes.regained`."""
         return self._fixes.regained(self._event.no_fix, self._jam.until - STANDS_S)
 
     @property
