@@ -323,8 +323,13 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         return self.folder / self.data / node.name if keeps_files else None
 
     def probe_socket(self, node: NodeSpec) -> str:
-        """Where a node answers its supervisor. It is abstract, so the folder's path may be long."""
-        return f"\0skywatch-{hashlib.sha256(bytes(self.folder)).hexdigest()[:16]}-{node.name}"
+        """Where a node answers its supervisor. It is abstract, so the folder's path may be long.
+
+        In a reshard, two scorers of one name run for a while.
+        """
+        generation = self.layout.generation if node.role is Role.SCORER else 0
+        name = f"{node.name}@{generation}" if generation else node.name
+        return f"\0skywatch-{hashlib.sha256(bytes(self.folder)).hexdigest()[:16]}-{name}"
 
     def encode(self) -> bytes:
         fields = msgspec.to_builtins(self, enc_hook=str)

@@ -16,7 +16,7 @@ from skywatch.storage.log import Store
 async def reshard(
     config: Config, shards: int, prepare: Callable[[Store, Shard], Awaitable[None]]
 ) -> None:
-    """The old scorers stop at once. So first the new logs are made, and the old shards prepared."""
+    """The old scorers soon stop. So first the new logs are made, and the old shards prepared."""
     change = partial(changes.with_shards, shards=shards)
     async with connect(config) as (store, registry):
         generation = change(layout := config_now(config, registry).layout).generation

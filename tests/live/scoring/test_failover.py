@@ -13,6 +13,7 @@ import pytest
 
 from skywatch.cluster.config import Config, Role
 from skywatch.cluster.logs import CALIBRATION, CELLS, Shard
+from skywatch.cluster.planning.changes import with_shards
 from skywatch.cluster.registry import Change
 from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.core.engine import engine as engine_module
@@ -573,12 +574,31 @@ def test_changing_the_number_of_shards_keeps_order_and_incidents(counts, calm):
         assert seals == [0] * (len(seals) - 1) + [counts[1]]
 
 
+def test_a_reshard_holds_no_verdict_while_the_new_scorers_start(calm):
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(20)
+        cluster.registry.apply(Change(layout=with_shards(cluster.layout, 3)))
+        old = [node.process.task for name, node in cluster.nodes.items() if "scorer" in name]
+        for stopping in old:
+            stopping.cancel()
+        await asyncio.sleep(10)
+        cluster.reshard(3)
+        assert not (await asyncio.wait(old, timeout=10))[1]
+        await cluster.settle()
+        return cluster
+
+    cluster = simulate(scenario, 4)
+    assert longest_pause_s(cluster.ticks() + cluster.ticks(0, 1), 15) < 5
+    assert first_verdicts(cluster) == first_verdicts(calm)
+
+
 def test_a_reshard_holds_no_verdict_while_old_ticks_are_run_again(calm):
     async def scenario(world):
         cluster = Cluster(world)
         await asyncio.sleep(27)
-        await checkpoints.bring_up_to_date(world.store(), Shard(0, 0, 1))
-        cluster.reshard(2)
+        await checkpoints.bring_up_to_date(world.store(), Shard(0, 0, 2))
+        cluster.reshard(3)
         await cluster.settle()
         await check_replay(cluster)
         return cluster

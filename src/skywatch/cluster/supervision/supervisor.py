@@ -29,6 +29,7 @@ class Supervisor:
         self._launches = Launches(lambda: self.config)
         self._saved = config
         self._started_on: dict[str, Layout] = {}
+        self._retiring: list[asyncio.Task[None]] = []
 
     def start_role(self, role: Role) -> None:
         for node in self.config.local_nodes:
@@ -61,17 +62,16 @@ class Supervisor:
     async def shed(self) -> None:
         """Stop the nodes that now run elsewhere, and replace the scorers of old shards.
 
-        Those go all at once: the first new one ends every old shard anyway.
+        Those are not waited for, since a writer goes on until a new one has ended its shard.
         """
+        for name, layout in [*self._started_on.items()]:
+            is_scorer = layout.node(name).role is Role.SCORER
+            if is_scorer and layout.generation < self.config.layout.generation:
+                del self._started_on[name]
+                self._retiring.append(asyncio.create_task(self.children.pop(name).stop()))
         local = {(node.name, node.machine) for node in self.config.local_nodes}
         old = [
-            name
-            for name, layout in self._started_on.items()
-            if (name, layout.node(name).machine) not in local
-            or (
-                layout.node(name).role is Role.SCORER
-                and layout.generation < self.config.layout.generation
-            )
+            n for n, known in self._started_on.items() if (n, known.node(n).machine) not in local
         ]
         await asyncio.gather(*map(self._remove, old))
         self.start_role(Role.SCORER)
@@ -121,7 +121,7 @@ class Supervisor:
         turns = {node.name: last.get(node.role, 0) for node in self.config.layout.nodes}
         for turn in range(3):
             group = [c for c in self.children.values() if turns.get(c.name, 0) == turn]
-            await asyncio.gather(*(child.stop() for child in group))
+            await asyncio.gather(*(child.stop() for child in group), *self._retiring)
 
     async def _remove(self, name: str) -> None:
         await self.children[name].stop()

@@ -72,7 +72,10 @@ class Scorer:
         try:
             await asyncio.shield(working)
         except asyncio.CancelledError:
-            await self._departure.stay(lambda: self._leading is not None)
+            if self._leading and self._node.newest_layout.generation > self._shard.generation:
+                await succession.until_sealed(self._log, self._leading.number)
+            else:
+                await self._departure.stay(lambda: self._leading is not None)
             raise
         finally:
             working.cancel()

@@ -8,7 +8,7 @@ The takeover only has to end that entry.
 import asyncio
 import math
 from collections.abc import AsyncIterator, Callable
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from typing import Final
 
 import msgspec
@@ -16,8 +16,8 @@ import msgspec
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.understudy import UNJUDGED_S
 from skywatch.formats.checkpoint import Checkpoint, encode_checkpoint, encode_sequel
-from skywatch.formats.tick import Bookmark, Progress
-from skywatch.storage.log import Bus, Fenced, Inbox, Store
+from skywatch.formats.tick import Bookmark, Progress, decode_progress
+from skywatch.storage.log import Bus, Fenced, Inbox, Log, Store
 
 LONGEST_STAY_S: Final = 40.0
 _ABSENT_S: Final = 3.0  # a standby that has taken no tick for this long is not waited for
@@ -37,6 +37,15 @@ def notices_subject(shard: Shard) -> str:
 
 def is_called_for(notices: Inbox, number: int) -> bool:
     return any(number > msgspec.msgpack.decode(each.data, type=int) for each in notices.drain())
+
+
+async def until_sealed(log: Log, after: int) -> None:
+    """In a reshard, a writer that is told to stop goes on ticking while the new scorers start."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(LONGEST_STAY_S), aclosing(log.follow(after + 1)) as entries:
+            async for entry in entries:
+                if decode_progress(entry.data).successors:
+                    return
 
 
 class Departure:
