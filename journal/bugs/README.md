@@ -377,6 +377,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [revoked-token-works-after-freeze](revoked-token-works-after-freeze.md): A gateway that was paused served a revoked token
 - [revoked-token-works-when-cut-off](revoked-token-works-when-cut-off.md): A gateway that was cut off served a revoked token
 - [rotate-from-copy-strands](rotate-from-copy-strands.md): `credentials rotate` in a copy of a folder stopped half way, with every old key working
+- [rotation-keeps-slipped-authority](rotation-keeps-slipped-authority.md): An authority or password that was slipped in during a rotation outlived it
 - [rotation-shows-partial](rotation-shows-partial.md): Rotating the credentials showed `partial` for a few seconds
 - [rounded-sites](rounded-sites.md): Sites rounded to two decimals opened incidents on honest aircraft
 - [row-number-names-operator](row-number-names-operator.md): A region with no `id` property took its row's number

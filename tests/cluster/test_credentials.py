@@ -7,12 +7,14 @@ import shutil
 import ssl
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec import structs
 
 from skywatch.base.errors import SkywatchError
 from skywatch.base.packing import pack, unpack
+from skywatch.cli import credentials as commands
 from skywatch.cluster.access import access_of
 from skywatch.cluster.config import Config, Machine, load_config, tls_in
 from skywatch.cluster.planning.certificates import Authority, new_key_in
@@ -160,3 +162,15 @@ def test_an_exchange_of_keys_that_a_power_cut_interrupted_is_finished(tmp_path, 
     finish_exchange(tls)
     assert tls.cert.read_bytes() == certificate
     assert tls.client_context()
+
+
+def test_a_new_authority_that_no_machine_heard_of_can_be_made_again(tmp_path, monkeypatch):
+    config, out = mock.Mock(folder=tmp_path / "a", tls=tls_in(tmp_path / "a")), tmp_path / "new.pem"
+    config.layout.cluster_id = "test"
+    Authority.create("test").enrol(Machine("a", "a.test", 0), config.tls)
+    failing = mock.AsyncMock(side_effect=SkywatchError("no majority"))
+    monkeypatch.setattr(commands, "is_served", lambda _config: True)
+    monkeypatch.setattr(commands, "_with_rotation", failing)
+    for _ in range(2):
+        with pytest.raises(SkywatchError, match="no majority"):
+            commands.authority_.callback(config, out)

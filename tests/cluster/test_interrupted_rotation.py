@@ -82,7 +82,12 @@ def test_the_newest_run_finishes_whatever_became_of_the_others(fleet):
         with rotating(fleet, "m3", until="Every machine uses them") as newer:
             older.send_signal(signal.SIGCONT)
             assert "overtaken" in older.stderr.read() and older.wait() == 1
+            assert any("m1 refuses the old password" in line for line in newer.stderr)
+            newer.send_signal(signal.SIGSTOP)
+            fleet.running["m1"].run("credentials", "authority", "--out", fleet.folder / "slipped")
+            newer.send_signal(signal.SIGCONT)
             assert newer.wait(300) == 0
+    assert (fleet.folder / "m1/tls/ca.pem").read_text().count("BEGIN") == 1
     fleet.running["m1"].wait_ready()
     keys = {name: [key_id_at(load_config(fleet.folder / name).tls.key)] for name in NAMES}
     assert layout_of(fleet).keys == keys and not is_alarmed(fleet)

@@ -62,7 +62,11 @@ def authority_(config: Config, out: Path) -> None:
     else:
         authority = Authority.create(config.layout.cluster_id)
         authority.save_key(out)
-    asyncio.run(_with_rotation(config, "authority.trusted", authority, Rotation.trust))
+    try:
+        asyncio.run(_with_rotation(config, "authority.trusted", authority, Rotation.trust))
+    finally:
+        if authority.pem not in tls.ca.read_bytes():  # this machine is the first to trust it
+            out.unlink()
     click.echo(
         f"Give {tls.ca}, which now holds both, to all who use it. "
         f"Then run: skywatch credentials rotate --dir {config.folder} --authority {out}"

@@ -88,6 +88,8 @@ class Rotation:
             await self._admit(partial(with_keys, keys={name: [key]}))
             await self._until_ready()
             self._say(f"The old key of {name} is refused.")
+        # Until now, whoever had an old key could have a machine admit more.
+        await self._ask_all(Step(use=password, only=authority.pem))
         await self._admit(lambda now: replace(now, version=now.version + 1, rotation=0))
 
     async def _begin(self) -> None:
