@@ -11,7 +11,8 @@ Between three data centres, [five waits in series](../failing-over-far-apart.md)
 A feed's delay and the engine's hold take up to 3.5 s with no fault, so a failover of 2 s cannot always fit.
 
 **Waits by design.** A reshard stopped the old scorers, and then ran up to a minute of their ticks again. It now has them save a checkpoint first, which left 11 ticks of 242 to run in
-`test_a_reshard_holds_no_verdict_while_old_ticks_are_run_again`. It still waits for the new scorers to start, and to save their first state. That was not timed at peak.
+`test_a_reshard_holds_no_verdict_while_old_ticks_are_run_again`. We took that for the cause, but on six machines with 40 receivers, 1,447 deliveries still took over 5 s, some over 8. The new processes were starting.
+So an old writer now ticks on until it is sealed. In three reshards of that cluster no delivery then took over 5 s, and the lag reached 3.3 s. The new shards still wait to save their first state, which was not timed at peak.
 A change of engine [saves ahead](../rolling-upgrades.md#saving-ahead) when the old writer is stopped. After its crash the wait stays, since verdicts made before the save could never be replayed if the new writer died too.
 
 Its promise is an expected failure in tests/faults/gating.py, but the small worlds of CI do not show the bug.
