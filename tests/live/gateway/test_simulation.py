@@ -13,7 +13,7 @@ from itertools import count
 from types import SimpleNamespace
 
 import pytest
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 from skywatch.client.events import read_events
 from skywatch.cluster.access import StoredRegistry
@@ -112,6 +112,8 @@ class Sky:
 
 class Connection:
     """Stands in for a request, its response and the socket between."""
+
+    version = HttpVersion11
 
     def __init__(self, handler, headers, body=b""):
         self.handler, self.headers, self.body = handler, headers, body
