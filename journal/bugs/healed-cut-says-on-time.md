@@ -24,7 +24,10 @@ So gateways keep each ingest node's last report, strike off each receiver that a
 **Wrong guess:** that this was enough. As the cut was mended, the machine found its log taken and stopped, which sent its feeders on. `partial` ended 11 s before the layout had it back, and 113 verdicts were late under no status.
 A gateway now knocks again once they have moved, and any new answer keeps `partial`. It also knocks at storage, since a living ingest node's closed port refuses too.
 
-**Open.** `partial` still stays until the machine returns or is removed, if all gateways have restarted together, or if a receiver that fed only that machine never comes back. In the second case the two worlds are truly alike. Also:
+An independent test found that too, and another hole. A receiver with two connections was struck off at once, so when its other one ended, 55 verdicts were late under no status.
+It is now struck off only once it has two elsewhere. Until then it counts whenever it has none. If it is away for a while and comes back, `partial` ends though the machine may hold that while.
+
+**Open.** `partial` still stays until the machine returns or is removed, if all gateways have restarted together, or if one of its receivers vanishes before it has left that machine. In the second case the two worlds are truly alike. Also:
 
 - A firewall that answers with resets makes a living machine seem dead. So does its restart, to a gateway that starts just then.
 - What a dead machine's disk holds is judged when it returns, and no status covers the wait. Nor does any cover a cut-off machine that has filled up and sent its feeders on, or a paused virtual machine's sockets.

@@ -8,7 +8,8 @@ Cured. Found by an independent check of the promises. Receivers and a hub were r
 
 **Cost.** One read of the registry after a cut. If that has no majority while the node's log has one, the node gives up after 6 s, and goes by what it knows.
 
-A reception does not say whether a hub brought it. So a receiver that also fed that node directly is not blamed for its hub. After a restart the node no longer knows which did, or which frames came under a renewed UUID,
-and leaves all that it held of them since the revocation unjudged.
+**The first cure unjudged too much,** as an independent test showed: 0 of 340 messages judged, for a receiver that was enrolled again in the same cut, and for a direct feeder whose hub was revoked before the node restarted.
+A revocation now ends when that UUID is valid again. A hub's covers only that hub's connections, which a node without a majority notes on its disk.
+After a restart, frames that are held under a UUID that was renewed meanwhile still cannot be told from the old one's, and stay unjudged.
 
 Test: `test_what_a_cut_off_node_reads_after_a_revocation_is_not_judged` in tests/live/ingest/test_node.py.

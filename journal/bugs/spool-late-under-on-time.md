@@ -7,4 +7,4 @@ An independent test saw such verdicts come 17 s late under an on-time status, on
 
 **Cost.** If such a feeder is idle or gone, `partial` lasts those 15 s. A node that restarted does not know whom it had, so after that the wait counts as feed delay.
 
-Test: the last of tests/live/ingest/test_cut_off_datacenter.py.
+Tests: the last of tests/live/ingest/test_cut_off_datacenter.py, and of tests/feed/test_feeder.py.

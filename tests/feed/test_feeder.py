@@ -195,3 +195,24 @@ async def test_a_name_whose_lookup_hangs_does_not_keep_the_feeder_from_the_next(
     async with Rig() as rig, feeding(rig, tmp_path / "spool") as (decoder, _):
         await decoder.hear(3)
         await until(lambda: rig.serials(1) == [0, 1, 2])
+
+
+async def test_every_address_is_tried_within_one_longest_pause(tmp_path, monkeypatch):
+    pauses, sleep = [], asyncio.sleep
+
+    async def noting(seconds):
+        pauses.append(seconds)
+        await sleep(0)
+
+    def refusing(*_):
+        raise ConnectionRefusedError
+
+    monkeypatch.setattr(asyncio, "sleep", noting)
+    monkeypatch.setattr(feeder, "connection", refusing)
+    targets = [Address("127.0.0.1", port) for port in (1, 2, 3)]
+    with contextlib.closing(Spool(tmp_path / "spool", 10**6)) as spool:
+        task = asyncio.create_task(Feeder(lambda: Credentials("", None), spool, targets)._forward())
+        while len(pauses) < 30:
+            await sleep(0)
+        task.cancel()
+    assert sum(pauses[-3:]) == pytest.approx(5.0)

@@ -175,12 +175,16 @@ class Author(msgspec.Struct, frozen=True, array_like=True):
     actor: str
 
 
-class Revocation(msgspec.Struct, frozen=True):
-    """The ids of the receivers that one change took a way of feeding from."""
+_Way = tuple[bytes | None, str | None]  # to feed: the digest of a UUID, and any hub
 
-    time: float
-    revoked: set[str]  # their UUID is no longer valid
-    delisted: set[str]  # a hub may no longer forward them
+
+class Revocation(msgspec.Struct):
+    """A time in which a receiver could not feed with one UUID, or through one hub."""
+
+    receiver: str
+    hub: str | None
+    since: float
+    until: float = math.inf
 
 
 class Change(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -234,6 +238,7 @@ class Registry:
         self.predecessors: list[Predecessor] = []  # oldest first
         self.ever_enrolled: set[bytes] = set()  # the digest of each UUID that a receiver has had
         self.revocations: list[Revocation] = []  # oldest first
+        self._in_force: dict[_Way, Revocation] = {}
         self._rows: dict[bytes, int] = {}
         self._owned: dict[bytes, str] = {}  # receivers' ids, by their owners' `key_digest`
         self._listeners: list[Callable[[Change], None]] = []
@@ -324,14 +329,23 @@ class Registry:
         before = [self.receivers[row] for row in change.receivers if row < len(self.receivers)]
         for row, receiver in change.receivers.items():
             self._set_receiver(row, receiver)
-        revoked = {it.id for it in before if it.uuid_digest and it.uuid_digest not in self._rows}
-        dropped: set[bytes] = set()
+        ended: dict[_Way, str] = {
+            (it.uuid_digest, None): it.id
+            for it in before
+            if it.uuid_digest and it.uuid_digest not in self._rows
+        }
+        begun: set[_Way] = {(each.uuid_digest, None) for each in change.receivers.values()}
         for hub in change.hubs:
-            dropped |= self.hubs.get(hub.id, hub).forwarded - hub.forwarded
+            dropped = (self.hubs.get(hub.id, hub).forwarded - hub.forwarded) & self._rows.keys()
+            ended |= {(each, hub.id): self.receivers[self._rows[each]].id for each in dropped}
+            begun |= {(each, hub.id) for each in hub.forwarded}
             self.hubs[hub.id] = hub
-        delisted = {self.receivers[self._rows[each]].id for each in dropped if each in self._rows}
-        if change.author and (revoked or delisted):
-            self.revocations.append(Revocation(change.author.time, revoked, delisted))
+        for way in begun & self._in_force.keys():
+            self._in_force.pop(way).until = change.author.time if change.author else 0.0
+        if change.author:
+            for way, receiver_id in ended.items():
+                self._in_force[way] = Revocation(receiver_id, way[1], change.author.time)
+                self.revocations.append(self._in_force[way])
 
     def _set_owner(self, receiver_id: str, owner: Owner) -> None:
         self._owned.pop(self.owners.get(receiver_id, owner).key_digest or b"", None)

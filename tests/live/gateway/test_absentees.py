@@ -97,8 +97,22 @@ def test_only_a_working_connection_to_another_machine_accounts_for_a_receiver():
     stranded.hear(report(1, [1, 20]), "a", 1.1)
     stranded.hear(report(2, [], idle=[1, 20]), "b", 1.2)
     assert stranded.may_feed(0)
-    stranded.hear(report(2, [1]), "b", 2.2)
+    stranded.hear(report(2, [1], idle=[20]), "b", 2.2)
     assert not stranded.may_feed(0)
+
+
+@pytest.mark.parametrize("has_redialled", [False, True])
+def test_one_that_fed_twice_and_vanishes_may_still_feed_it_unless_it_had_left(has_redialled):
+    stranded = Stranded()
+    stranded.hear(report(1, [1]), "b", 1.0)
+    stranded.hear(report(0, [1]), "a", 1.0)
+    for second in range(2, 10):
+        stranded.hear(report(1, [1]), "b", second)
+        stranded.hear(report(2, [1] * has_redialled), "c", second)
+    assert not stranded.may_feed(0)
+    stranded.hear(report(1, []), "b", 10.0)
+    stranded.hear(report(2, []), "c", 10.0)
+    assert stranded.may_feed(0) != has_redialled
 
 
 def test_a_gateway_that_was_deaf_as_a_node_fell_silent_does_not_know_whom_it_had():

@@ -13,7 +13,7 @@ RECEIVER = 7
 
 
 def lags_s(cutter, heard, delay_s, clock):
-    connection = SimpleNamespace(feeds={}, relay=None, waited_s=0.0)
+    connection = SimpleNamespace(sender=RECEIVER, feeds={}, relay=None, waited_s=0.0)
     feed = cutter._feed(connection, RECEIVER, heard[0] + delay_s)
     frames = frames_of(heard + delay_s, clock, receiver=feed)
     batches = (

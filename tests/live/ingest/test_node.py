@@ -249,7 +249,7 @@ async def test_what_a_cut_off_node_reads_after_a_revocation_is_not_judged(sender
 
     async with Rig(datacenters="xyz") as rig:
         registry, folder = rig.registry, rig.nodes[0].data_dir
-        registry.apply(edits.put_hub(registry, "north", uuid_of("hub"), [uuid_of("r0")]))
+        registry.apply(edits.put_hub(registry, "north", uuid_of("hub"), map(uuid_of, ["r0", "r1"])))
         (_, link), (_, other) = await rig.connect(sender), await rig.connect("r1")
         rig.world.isolate("a")
         await send(1)
@@ -258,15 +258,22 @@ async def test_what_a_cut_off_node_reads_after_a_revocation_is_not_judged(sender
         change = hub if sender == "hub" else edits.revoke_receivers(registry, ["r0"])
         registry.unread.append(replace(change, author=Author(time.time(), "root")))
         await send(3)
+        again = Change(receivers={0: registry.receivers[0]}, hubs=[registry.hubs["north"]])
+        registry.unread.append(replace(again, author=Author(time.time(), "root")))
+        await send(4)
         if restarts:
             await rig.crash(0)
             await registry.confirm()
         rig.world.cuts.clear()
         if restarts:
             await rig.start()
-        await until(lambda: len(rig.receptions()) == 6)
+        await until(lambda: len(rig.receptions()) == 8)
         other.close()
-    assert (rig.serials(0), judged(rig, 0), judged(rig, 1)) == ([1, 2, 3], [1, 2], [1, 2, 3])
+    assert (rig.serials(0), judged(rig, 0), judged(rig, 1)) == (
+        [1, 2, 3, 4],
+        [1, 2, 4],
+        [1, 2, 3, 4],
+    )
 
 
 async def test_a_node_asks_the_registry_before_it_refuses_a_uuid():

@@ -82,13 +82,19 @@ class Absentees:
             if uptime() > until:
                 return
             await asyncio.sleep(_LOOK_S)
-        if Answer.NONE in answers:
-            ingests = [node.index for node in lost.nodes if "feed" in node.ports]
+        name, ingests = lost.machine.name, [n.index for n in lost.nodes if "feed" in n.ports]
+        if Answer.NONE not in answers:
+            self._dead.add(name)
+            return
+        while True:
             while any(map(self._stranded.may_feed, ingests)):
                 await asyncio.sleep(_LOOK_S)
             if await _call_at(lost) != answers:
                 return
-        self._dead.add(lost.machine.name)
+            while not any(map(self._stranded.may_feed, ingests)):
+                self._dead.add(name)
+                await asyncio.sleep(_LOOK_S)
+            self._dead.discard(name)
 
 
 async def _call_at(lost: Lost) -> set[Answer]:

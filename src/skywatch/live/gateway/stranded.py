@@ -5,6 +5,7 @@ to the others. So their receivers tell the two apart, though the nodes are silen
 It uses no socket and no clock. Sets of receivers are integers, with a bit for each.
 """
 
+import math
 from typing import Final
 
 import msgspec
@@ -21,14 +22,15 @@ class _Roll(msgspec.Struct):
     machine: str
     heard: float
     sending: int
-    missing: int  # those that it had, and that no other machine has had since
+    attached: int
+    twice: int  # those that fed another machine too
+    staying: int  # those that have not since made a connection in place of this node's
 
 
 class _Told(msgspec.Struct, array_like=True):
     ingest: int
     machine: str
-    sending: str  # in hex
-    missing: str
+    receivers: list[str]  # a roll's sets, in hex
 
 
 class Stranded:
@@ -38,7 +40,9 @@ class Stranded:
 
     def may_feed(self, ingest: int) -> bool:
         """Whether any may. So it is if nobody witnessed that node fall silent."""
-        return ingest not in self._rolls or self._rolls[ingest].missing != 0
+        if not (roll := self._rolls.get(ingest)):
+            return True
+        return roll.staying & ~self._elsewhere(roll)[0] != 0
 
     def hear(self, report: Report, machine: str, now: float) -> None:
         if now - self._heard > SILENT_S:  # it may have missed a node's last reports
@@ -47,21 +51,38 @@ class Stranded:
         sending = attached = int.from_bytes(report.connected.tobytes(), "little")
         if report.attached is not None:
             attached |= int.from_bytes(report.attached.tobytes(), "little")
-        self._rolls[report.ingest] = _Roll(machine, now, sending, attached)
-        for roll in self._rolls.values():
-            if roll.machine != machine:  # an idle connection of a busy receiver may be a dead one
-                roll.missing &= ~(sending | (attached & ~roll.sending))
+        own = self._rolls[report.ingest] = _Roll(machine, now, sending, attached, 0, attached)
+        own.twice = self._elsewhere(own)[0]
+        for roll in self._silent().values():
+            once, twice = self._elsewhere(roll)
+            roll.staying &= ~(twice | (once & ~roll.twice))
 
     def tell(self) -> bytes | None:
         """What a gateway that has just started cannot know, if there is any."""
-        silent = self._silent().items()
-        told = [_Told(index, it.machine, hex(it.sending), hex(it.missing)) for index, it in silent]
+        told = [
+            _Told(index, it.machine, [*map(hex, (it.sending, it.attached, it.twice, it.staying))])
+            for index, it in self._silent().items()
+        ]
         return msgspec.msgpack.encode(told) if told else None
 
     def learn(self, told: bytes) -> None:
         for each in msgspec.msgpack.decode(told, type=list[_Told]):
-            roll = _Roll(each.machine, -SILENT_S, int(each.sending, 16), int(each.missing, 16))
-            self._rolls.setdefault(each.ingest, roll)
+            sets = (int(digits, 16) for digits in each.receivers)
+            self._rolls.setdefault(each.ingest, _Roll(each.machine, -math.inf, *sets))
+
+    def _elsewhere(self, roll: _Roll) -> tuple[int, int]:
+        """Those that feed at least one node on another machine, and at least two.
+
+        An idle connection does not count for a receiver that was sending only to this node, since
+        it may be a dead one.
+        """
+        once = twice = 0
+        must_send = roll.sending & ~roll.twice
+        for other in self._rolls.values():
+            if other.machine != roll.machine and other.heard >= self._heard - SILENT_S:
+                there = other.sending | (other.attached & ~must_send)
+                once, twice = once | there, twice | (once & there)
+        return once, twice
 
     def _silent(self) -> dict[int, _Roll]:
         since = self._heard - SILENT_S

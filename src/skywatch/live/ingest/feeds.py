@@ -21,9 +21,14 @@ _FEED = np.dtype(
 )
 
 
+HubsByFeed = dict[int, str]
+"""Which hub each receiver's connection came through, by `receiver << 16 | connection`."""
+
+
 class Feeds:
     def __init__(self, ingest: int) -> None:
         self.table: Array = np.zeros(0, _FEED)
+        self.hubs: HubsByFeed = {}
         self._ingest = ingest
         self._first_count = secrets.randbits(8)  # so that a restart is unlikely to repeat one
         self._counts: defaultdict[int, int] = defaultdict(int)
@@ -52,6 +57,9 @@ class Feeds:
         count = self._first_count + self._counts[receiver]
         number = (self._ingest << 8 | count & 0xFF) & 0xFFFF
         self.table[feed] = receiver, number, True, stamps.FIRST, now
+        self.hubs.pop(receiver << 16 | number, None)
+        if isinstance(connection.sender, str):
+            self.hubs[receiver << 16 | number] = connection.sender
         return feed
 
     def close(self, connection: Connection, receivers: Iterable[int]) -> None:

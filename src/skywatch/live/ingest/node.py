@@ -137,7 +137,8 @@ class _Ingest:
         self._ports = Ports(node, self._feeders, self._learn_who_may_feed, doubted, self._jobs)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
         self._congestion, self._spools = Congestion(), Spools()
-        self._overstays = Overstays(node.registry, self._recorder.oldest, node.now())
+        self._overstays = Overstays(node.registry, self._cutter.feeds.hubs, node.data_dir)
+        self._overstays.inherit(self._recorder.oldest, node.now())
         self._asks_left = _REGISTRY_ASKS  # before it commits what it read with no majority
         self._unacknowledged: set[Connection] = set()
         self._stopping = self._catching_up = self._cut_off = False
@@ -248,7 +249,7 @@ class _Ingest:
             self._open_or_close()
             if self._recorder.is_empty:
                 self._acknowledge()  # those whose last Ack was put off, or had nothing to record
-                self._overstays.forget_before(ended - LIVE_S)
+            self._overstays.forget_before(min(ended, self._recorder.oldest) - LIVE_S)
             self._ticks += 1
             self._note_facts()
             if self._ticks % _REPORT_TICKS == 0:
@@ -289,6 +290,8 @@ class _Ingest:
         while True:
             await self._tick()
             await self._cutter.doubted.save(self._node.data_dir)
+            if not self._cutter.doubted.registry_is_current:
+                await self._overstays.save()
 
     async def _forget_settled(self) -> None:
         """The disk keeps what was doubted until the parcels that it went into are recorded."""
@@ -559,7 +562,7 @@ class _Ingest:
         registry = self._node.registry
         if change.receivers or change.hubs:
             self._cutter.delisted |= self._ports.withdrawals.note_change(uptime())
-            self._overstays.note_change(self._node.now(), self._feeders.senders)
+            self._overstays.note_change(self._node.now())
         for hub in (each for each in self._feeders if each.is_hub):
             self._cutter.delist(hub)
         for each in (each for each in self._feeders if each.sender in senders):

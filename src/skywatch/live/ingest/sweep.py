@@ -11,7 +11,7 @@ import socket
 import ssl
 import struct
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -76,11 +76,6 @@ class Feeders:
             spooling = {row for row, each in staying if each.relay}
             self._roll = Roll(staying, receivers, spooling, [c for c in self if c.sent_away])
         return self._roll
-
-    @property
-    def senders(self) -> Container[int | str]:
-        """All that have had a connection."""
-        return self._by_sender
 
     @property
     def leaving(self) -> list[Connection]:
