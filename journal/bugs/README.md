@@ -365,6 +365,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [restore-repeats-webhooks](restore-repeats-webhooks.md): After a restore, delivered alerts came under another `webhook-id`
 - [restore-skips-alerts](restore-skips-alerts.md): After a restore, resuming by `seq` skipped alerts
 - [restored-sample-differs](restored-sample-differs.md): After a restore, `replay --sample` drew verdicts whose input was thinned
+- [resumed-spoof-off-the-map](resumed-spoof-off-the-map.md): A spoof that outlived its event was off the daily map
 - [retention-breaks-new-replays](retention-breaks-new-replays.md): After a long stop, retention deleted the input of new verdicts
 - [retention-deletes-from-backup](retention-deletes-from-backup.md): Refreshing a backup let the retention delete what it held
 - [retention-drops-jammed-track](retention-drops-jammed-track.md): The retention deleted an open incident's track while the aircraft had no fix

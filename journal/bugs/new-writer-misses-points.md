@@ -4,7 +4,7 @@ An [independent check](../fault-checks.md) found 419 deliveries missed among 132
 
 **Cause.** A new writer read each incident's operators from the log beside its first ticks, so as not to delay them.
 
-**Cure.** It first takes them from the 25 ticks that it holds in memory. An incident with no point for 20 s, or any after a `reshard`, used to lose those operators for good. The writer now reads them from the alert log too.
+**Cure.** It first takes them from the 25 ticks that it holds in memory. An incident with no point for 20 s, or any after a `reshard`, used to lose those operators for good (`failover-drops-track-audience`). The writer now reads them from the alert log too.
 
 That still left out a writer that starts cold, and an incident with no point in those ticks. A tick with such a point now waits until the logs have been read. Other ticks do not.
 

@@ -364,3 +364,12 @@ def test_an_operator_whose_incident_closed_before_a_merger_is_told_of_the_heir(m
     run.at(40)
     heir = run.events()[-1]
     assert [n.event.state for n in run.notices if "east" in n.seqs and n.event.area_event == heir]
+
+
+def test_a_spoof_that_outlives_its_event_leaves_it():
+    run = Run()
+    run.at(0, *ring(5, "opened"))
+    run.at(40, *ring(5, "closed")[1:])
+    assert run.at(91) == [("ended", {"west": 2})]
+    run.at(125, ring(5, "updated")[0])
+    assert run.events()[-1] is None

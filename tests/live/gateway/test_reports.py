@@ -8,16 +8,19 @@ import time
 import numpy as np
 import pytest
 import shapely
+from msgspec.structs import replace
 
 from skywatch.base import hexagons
 from skywatch.cluster.logs import INTERFERENCE
 from skywatch.core.engine.outcome import TRACK_POINT
 from skywatch.formats.alerts import AreaEvent
 from skywatch.formats.reports import Account, Flight, Footprint, Passes, Place, encode_passes, total
+from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.reports.report import make_report
 from skywatch.live.gateway.reports.source import locate
 from tests.live.delivery.outcomes import EAST, WEST, with_fix, without_fix
-from tests.live.gateway.rig import WAIT_S, Stream
+from tests.live.delivery.test_area_events import ring
+from tests.live.gateway.rig import WAIT_S, Stream, until
 from tests.live.gateway.test_coverage import area_at
 from tests.live.gateway.test_queries import Api
 
@@ -182,3 +185,16 @@ def test_aircraft_that_fly_off_with_no_fix_count_unless_others_there_have_one(sp
         flight.was_at(Place(480, 51 if number < 3 else 50.2, 8, 1, None))
     account = Account("", flights, Footprint([(49.8, 8), (50.2, 8)], [(spared_lat, 8)]))
     assert (make_report(event, account, "west")["area"]["radius_km"] > 50) == is_wide
+
+
+async def test_a_spoof_that_outlives_its_event_does_not_change_its_report(rig):
+    api, now = await Api.of(await rig.gateway()), time.time()
+    alerts, old = api.gateway.app[GATEWAY].alerts, {"time": now - 100, "issued": now}
+    told = [*ring(5, "opened"), *ring(5, "closed")[1:]]
+    await rig.shards[0].say(changes=[replace(each, **old) for each in told])
+    name = (await alerts.events.after("west", 1))[0].event.area_event
+    resumed = replace(ring(5, "updated")[0], time=time.time(), issued=time.time())
+    await rig.shards[0].say(changes=[resumed])
+    await until(lambda: alerts.last_seq("west") == 10)
+    report = await (await api.gateway.get(f"/v1/area-events/{name}/report")).json()
+    assert report["until"] == now - 100

@@ -187,6 +187,11 @@ class AreaEvents(msgspec.Struct):
         event = self.events.get(name) if name else None
         return event if event and not event.ended else None
 
+    def was_over(self, name: str, time: float) -> bool:
+        """Whether a spoof at that time is too late to be part of this event."""
+        event = self.events.get(name)
+        return not event or bool(event.ended and time > event.ended.issued)
+
     def jams(self) -> list[tuple[Event, Jam]]:
         """The events of jamming that go on, oldest first."""
         return [(e, e.jam) for e in self.events.values() if e.jam and not e.merged_into]

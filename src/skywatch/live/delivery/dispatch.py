@@ -116,8 +116,10 @@ class Dispatcher(msgspec.Struct):
             name, known = change.incident, self.open.get(change.incident)
             if name in self.closed or (known is None) != (change.state == "opened"):
                 continue
-            event = events.pop(name, known.latest.area_event if known else None)
-            yield Alert.of(change, event)
+            event = known.latest.area_event if known else None
+            if event and change.state == "updated" and self.areas.was_over(event, change.time):
+                event = None
+            yield Alert.of(change, events.pop(name, event))
         yield from self._renamed(events, outcome.issued)
 
     def _renamed(self, events: Mapping[str, str], now: float) -> Iterable[Alert]:

@@ -98,6 +98,8 @@ class Flights:
         self._join_jams(areas)
         accounts: dict[str, Account] = {}
         for address, each in [*self._followed.items()]:
+            if each.event and areas.was_over(each.event, each.flight.until):
+                each.event = None
             if each.event and _is_due(each, now):
                 each.saved = each.event, copy(each.flight)
                 accounts.setdefault(each.event, Account(each.event)).flights.append(each.saved[1])

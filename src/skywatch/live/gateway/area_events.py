@@ -76,7 +76,8 @@ async def report(request: web.Request) -> web.Response:
         for alert in (
             each for story in stories for each in (story.opened, story.worst, story.latest)
         ):
-            account.flights.append(replace(alerted(alert), operators=frozenset({operator})))
+            if event.state == "opened" or alert.last_suspect <= event.issued:
+                account.flights.append(replace(alerted(alert), operators=frozenset({operator})))
         made = dated(gateway) | await maps.call(make_report, event, account, operator)
     if request.path.endswith(".csv"):
         return web.Response(text=await maps.call(forms.as_csv, made), content_type="text/csv")
