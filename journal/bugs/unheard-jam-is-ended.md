@@ -33,6 +33,9 @@ If none of its own aircraft is left when hearing returns, a second event opens.
 - Aircraft in a hold were reckoned to have flown away. Their track is now used, and their course only if their hearers bear it out.
 - A merged event kept the older one's circle.
 
+**Once more.** In one run of tests/cluster/test_story.py, the jam ended as `recovered` with one receiver of 30 left. Its log shows that the circle grew from 154 to 182 km at the last sign, while the quorum stayed that of the old circle.
+The quorum is now taken in the new one. And aircraft with a fix had counted on one receiver's word, while those without needed two. Three that one receiver still hears with none now keep it open, unless a victim has recovered.
+
 **Tests changed.** Three had asserted that silence ends an event. They now assert the opposite, or let the aircraft recover. Two that wait for every event to end allow for the 30 minutes.
 
 **Tests.** `test_a_jam_whose_receivers_drop_out_is_unheard_and_not_over` and the next in tests/live/delivery/test_jamming.py, and `test_an_event_that_goes_unheard_carries_on_as_the_same_and_is_given_up_at_last` in test_area_events.py.

@@ -282,3 +282,24 @@ def test_an_aircraft_that_is_next_heard_long_after_does_not_date_the_end():
     sky.run(100)
     assert sky.told() == [OPENED, ENDED]
     assert sky.notices[-1].event.spoofed_until == pytest.approx(stopped, abs=2)
+
+
+def test_a_jam_that_widens_just_as_it_goes_unheard_is_not_ended_by_those_that_it_spared():
+    sky = Sky(with_fix(60, (50, 7.5)))
+    sky.lose(20)
+    sky.run(30)
+    sky.lose(20, centre=(50, 7))
+    sky.run(1)
+    sky.listed.clear()
+    sky.watch._listed.clear()
+    sky.run(100)
+    assert sky.told() == [OPENED]
+
+
+def test_a_jam_that_one_receiver_still_hears_is_not_ended_by_more_traffic():
+    sky = Sky(with_fix(4))
+    sky.lose(10)
+    sky.run(30)
+    sky.listed[0]["witnesses"], sky.fixed = 1, with_fix(30)
+    sky.run(100)
+    assert sky.told() == [OPENED]

@@ -67,7 +67,9 @@ class JamWatch(Fixes):
             area = Area(self, event, jam, scene, members)
             news = _renewed(scene, event, jam, members, now)
             if news and (news.aircraft or not area.is_left_behind()):
-                yield replace(news, quorum=area.quorum(now), released=area.released())
+                moved = replace(news, issued=jam.issued, quorum=jam.quorum)
+                quorum = Area(self, event, moved, scene, members).quorum(now)
+                yield replace(news, quorum=quorum, released=area.released())
             elif not jam.calm and judged > jam.until + RECOUNTED_S and area.is_heard():
                 ends = (time for time in area.regained.values() if time < jam.until + RECOUNTED_S)
                 until = area.released() or round(max([jam.until, *ends]), 3)
@@ -78,7 +80,7 @@ class JamWatch(Fixes):
             name = f"area-{scene.names[founders[0]]}-{int(now)}"
             since = np.quantile(scene.rows["since"][founders], 0.25, method="lower").item()
             jam = _described(scene, founders, name, since, now)
-            area = Area(self, Event(None, since, widest_km=jam.radius_km), jam, scene, founders)
+            area = Area(self, Event(None, since), jam, scene, founders)
             yield replace(jam, quorum=area.quorum(now))
         while merged := _next_merger(areas, judged):
             yield merged

@@ -31,7 +31,8 @@ class Area:
     def __init__(self, fixes: Fixes, event: Event, jam: Jam, scene: Scene, members: Array) -> None:
         self._fixes, self._event, self._jam = fixes, event, jam
         self._scene, self._members = scene, members[scene.is_witnessed[members]]
-        self._radius_km = max(event.widest_km, _NARROWEST_KM)
+        self._radius_km = max(event.widest_km, jam.radius_km, _NARROWEST_KM)
+        self._listed = len(members)  # one receiver is enough for an aircraft with a fix, too
 
     def quorum(self, now: float) -> float:
         """For a `Jam`, while the jamming is heard."""
@@ -63,7 +64,7 @@ class Area:
     def is_heard(self) -> bool:
         """About as well as while it was jammed, so that jamming would still be found."""
         may_be_spared = _OF_SPARED * len(self._with_fix) <= self._jam.quorum
-        if (may_be_spared or len(self._members) >= FEWEST) and not self._has_any_recovered:
+        if (may_be_spared or self._listed >= FEWEST) and not self._has_any_recovered:
             return False
         sound, jammed = len({*self._with_fix, *self.regained}), self._without_fix
         return sound > jammed and sound + jammed > self._jam.quorum
