@@ -15,6 +15,9 @@ Nothing shows which of them came before the listing, so all since the cut began 
 A start reads those files, asks a majority, and deletes them once what they held is recorded or refused.
 
 **Cost.** Up to 512 sockets, and 64 MB of memory and of disk, during an outage. Those limits stay, since anybody may dial, so strangers who use them up can still cost a newcomer its frames.
-A crash between the commit and the deletion records them twice, and only counters merge those. We ran this on the node's test rig, and not on a cluster.
+A crash between the commit and the deletion records them twice, and only counters merge those.
+
+**It misdated them,** as an independent test showed: 95 verdicts were 28 s late, since all got the time of their release. Each piece now keeps the time at which it was read, as a relay's does. A whole new hub's still do not.
+On a cluster whose cut-off machine was also killed, all 339 of the newcomers' messages were recorded and judged. Their spoof got no alert, which we did not trace.
 
 Tests: `test_a_strangers_frames_outlive_its_node_while_there_is_no_majority`, the one before it, and `test_a_receiver_that_joins_a_hub_during_a_cut_loses_nothing` in tests/live/ingest/test_node.py.

@@ -295,8 +295,9 @@ async def test_with_no_majority_to_ask_an_unknown_uuid_keeps_its_connection_and_
             for serial in (1, 2):
                 for each in (writer, other):
                     each.write(messages([serial]))
-                await asyncio.sleep(2.5)
+                await asyncio.sleep(4)
         await until(lambda: rig.serials(8) == [1, 2], timeout_s=20)
+        assert all(rig.receptions()["lag_s"] > [5.0, 2.5])  # it asks for 2 s before it reads
         assert (rig.receptions()["flags"] & (BACKLOG | EXCESS) == BACKLOG).tolist() == [True, True]
         await closed(refused)
         assert not reader.at_eof()

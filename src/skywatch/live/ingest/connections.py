@@ -24,6 +24,7 @@ class Connection:
     sender: int | str  # a receiver's row, or a hub's id
     relay: Relay | None = None  # if it speaks the protocol of `skywatch feed`
     unread: bytes = b""  # taken from the socket, and not yet parsed
+    early: list[tuple[float, bytes]] = field(default_factory=list)  # before that, with their times
     uuid: str = field(default="", repr=False)  # that it named itself with
     waited_s: float = 0.0  # from when the kernel took it until that was read
     source: int = 0  # the receiver id that a hub last gave

@@ -26,6 +26,7 @@ from skywatch.live.ingest.introductions import Introductions
 from skywatch.live.ingest.parser import Parser, Piece
 from skywatch.live.ingest.quarantines import Quarantines
 from skywatch.live.ingest.spool_limits import SpoolLimits
+from skywatch_feed.decoder import whole_frames
 
 MOST_STRANGERS: Final = 10_000
 """Unknown receivers that are listed for one hub."""
@@ -74,6 +75,7 @@ class Cutter:
             self._frozen, self._thawed, self._calm_sweeps = self._time, now, 0
         self._time = max(math.ceil(now * _STAMPS_PER_S) / _STAMPS_PER_S, self._time)
         self.dropped, self._unsure, self._parted = [], [], []
+        self.doubted.now = self._time
         # Those that have closed go first, so that the feeds which they leave go to open ones.
         changed = sorted(sweep.changed + self.doubted.release_named(), key=_IS_CLOSED, reverse=True)
         pieces = [piece for each in changed for piece in self._pieces_of(each)]
@@ -153,9 +155,24 @@ class Cutter:
     def _pieces_of(self, connection: Connection) -> list[Piece]:
         if connection.relay:
             return self._unframe(connection)
+        early = self._take_early(connection) if connection.early else []
         if isinstance(connection.sender, int):
-            connection.feed = self._feed(connection, connection.sender, self._time)
-        return [Piece(connection.feed, self._time, connection.unread, connection)]
+            began = early[0][0] if early else self._time
+            connection.feed = self._feed(connection, connection.sender, began)
+        last = Piece(connection.feed, self._time, connection.unread, connection)
+        return [*(Piece(connection.feed, *each) for each in early), last]
+
+    def _take_early(self, connection: Connection) -> list[tuple[float, bytes]]:
+        """What was read before it was known whose it is, in whole frames. A hub's is not dated."""
+        pieces, rest = [], b""
+        for time, data in connection.early:
+            rest += data
+            if not connection.is_hub:
+                whole, rest = whole_frames(rest)
+                age_s = int(max(self._time - time, 0.0) * STEPS_PER_S) / STEPS_PER_S
+                pieces.append((self._time - age_s, whole))
+        connection.early, connection.unread = [], rest + connection.unread
+        return pieces
 
     def _feed(self, connection: Connection, receiver: int, time: float) -> int:
         if (feed := connection.feeds.get(receiver)) is None:
@@ -213,7 +230,8 @@ class Cutter:
         sources, each = np.unique(frames["id"], return_inverse=True)
         rows = (self._row_behind(str(hub.sender), s) for s in sources.view(np.uint64).tolist())
         feeds = np.array([-1 if row is None else self._feed(hub, row, self._time) for row in rows])
-        frames["receiver"], frames["server_time"] = feeds[each], self._time
+        frames["receiver"] = feeds[each]
+        frames["server_time"] = np.minimum(frames["server_time"], self._time)
         return frames.compress(frames["receiver"] >= 0)
 
     def _delisted_behind(self, hub: Connection, source: int) -> int | None:

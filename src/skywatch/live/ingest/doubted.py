@@ -6,6 +6,7 @@ and its copy on the disk is read only after a restart.
 
 import asyncio
 import contextlib
+import math
 import socket
 from collections import defaultdict
 from collections.abc import Callable
@@ -31,15 +32,16 @@ _log = structlog.get_logger()
 
 class _Kept(NamedTuple):
     frames: list[tuple[str, Array]]  # with their hub
-    streams: list[tuple[bytes, int, bytes]]  # the digest of a UUID, its socket's number, and bytes
+    streams: list[tuple[bytes, int, float, bytes]]  # a UUID's digest, its socket, when, and what
 
 
 class Doubted:
     def __init__(self) -> None:
         self.registry_is_current = True
-        self.room = MOST_BYTES
+        self.room, self.has_overflowed = MOST_BYTES, False
+        self.now = math.inf  # of the last sweep
         self._by_hub: defaultdict[Connection, list[Array]] = defaultdict(list)
-        self._inherited: defaultdict[tuple[bytes, int], bytearray] = defaultdict(bytearray)
+        self._inherited = defaultdict[tuple[bytes, int], list[tuple[float, bytes]]](list)
         self._named: list[Connection] = []
         self._unsaved = _Kept([], [])
         self._files: list[Path] = []
@@ -62,19 +64,22 @@ class Doubted:
                 self._by_hub[hub].append(frames)
                 self._unsaved.frames.append((str(hub.sender), frames))
                 self.room -= frames.nbytes
+                self.has_overflowed |= self.room <= 0
 
-    def copy(self, digest: bytes, link: socket.socket, data: bytes) -> None:
+    def copy(self, digest: bytes, link: socket.socket, time: float, data: bytes) -> None:
         """For the disk. The greeter that read it hands it over itself."""
         if data and self.room > 0:
-            self._unsaved.streams.append((digest, link.fileno(), data))
+            self._unsaved.streams.append((digest, link.fileno(), time, data))
             self.room -= len(data)
+            self.has_overflowed |= self.room <= 0
 
     def settle(self, sender_of: Callable[[bytes], int | str | None]) -> None:
         """Call it once the registry is proved current."""
         self.registry_is_current, self.room = True, MOST_BYTES
-        for (digest, _), data in self._inherited.items():
+        for (digest, _), pieces in self._inherited.items():
             if (sender := sender_of(digest)) is not None:
-                self._named.append(_closed(sender, bytes(data)))
+                self._named.append(named := _closed(sender))
+                named.early, named.is_stale = pieces, named.is_hub
         self._inherited.clear()
 
     def release_named(self) -> list[Connection]:
@@ -115,8 +120,8 @@ class Doubted:
             self._files.append(path)
             for hub, frames in kept.frames:
                 self._by_hub[hubs.setdefault(hub, _closed(hub))].append(frames)
-            for digest, number, piece in kept.streams:
-                self._inherited[digest, number] += piece
+            for digest, number, time, piece in kept.streams:
+                self._inherited[digest, number].append((time, piece))
 
     async def forget(self, files: list[Path]) -> None:
         """The oldest of `files`, once all that they hold is recorded or refused."""
@@ -126,6 +131,6 @@ class Doubted:
                 await asyncio.to_thread(path.unlink)
 
 
-def _closed(sender: int | str, unread: bytes = b"") -> Connection:
+def _closed(sender: int | str) -> Connection:
     unopened = socket.socket.__new__(socket.socket)
-    return Connection(unopened, sender, unread=unread, closed=True, is_stale=True)
+    return Connection(unopened, sender, closed=True, is_stale=True)

@@ -46,38 +46,43 @@ class BeastGreeter:
         if not (named := find_uuid(data)):
             return None
         (uuid, rest), opened, is_stale = named, uptime() - age_of(link), False
+        pieces = [(self._doubted.now, rest)]
         if self._registry.sender_of(digest := uuid_digest(uuid)) is None:
             is_stale = not await self._catch_up() and self._may_wait(digest)
         if is_stale:
-            rest = await self._outwait_doubt(link, digest, rest)
+            await self._outwait_doubt(link, digest, pieces)
         sender = self._registry.sender_of(digest)
         if revoked := sender is None:
             sender = self.withdrawals.sender_at(uuid, opened)
         if sender is None:
             raise RefusedError(UNKNOWN_UUID)
         connection = Connection(link, sender, unread=rest, uuid=uuid, waited_s=age_of(link))
-        connection.revoked, connection.is_stale = revoked, is_stale
+        connection.revoked = revoked
+        if is_stale:
+            connection.early, connection.unread = pieces, b""
+            connection.is_stale = connection.is_hub or self._doubted.has_overflowed
         return connection
 
     def _may_wait(self, digest: bytes) -> bool:
         return self.doubts < MOST_DOUBTS and not self._registry.is_withdrawn(digest)
 
-    async def _outwait_doubt(self, link: socket.socket, digest: bytes, first: bytes) -> bytes:
-        """It may have enrolled while this node was cut off. Returns all that it has sent."""
-        pieces = [first]
+    async def _outwait_doubt(
+        self, link: socket.socket, digest: bytes, pieces: list[tuple[float, bytes]]
+    ) -> None:
+        """It may have enrolled while this node was cut off. Adds what it sends to `pieces`."""
 
         def read() -> None:
             with contextlib.suppress(OSError):
                 if self._doubted.room > 0 and (data := link.recv(_READ_BYTES)):
-                    pieces.append(data)
-                    self._doubted.copy(digest, link, data)
+                    pieces.append((self._doubted.now, data))
+                    self._doubted.copy(digest, link, *pieces[-1])
 
         async def keep_reading() -> None:
             while True:
                 read()
                 await asyncio.sleep(_READ_S)
 
-        self._doubted.copy(digest, link, first)
+        self._doubted.copy(digest, link, *pieces[0])
         self.doubts += 1
         reading = asyncio.create_task(keep_reading())
         try:
@@ -86,7 +91,6 @@ class BeastGreeter:
         finally:
             reading.cancel()
             self.doubts -= 1
-        return b"".join(pieces)
 
 
 async def greet_relay(
@@ -104,7 +108,7 @@ async def greet_relay(
         link.sendall(encode(Welcome(name, refusal=UNKNOWN_UUID if receiver is None else "")))
     if receiver is None:
         raise RefusedError(UNKNOWN_UUID)
-    return Connection(link, receiver, Relay(hello), rest, hello.uuid)
+    return Connection(link, receiver, Relay(hello), rest, uuid=hello.uuid)
 
 
 def why_unnamed(data: bytes) -> str:

@@ -134,6 +134,7 @@ class _Ingest:
         self._failure: BaseException | None = None
         self._stop_by = math.inf
         (doubted := self._cutter.doubted).load(node.data_dir)
+        doubted.now = node.now()
         self._ports = Ports(node, self._feeders, self._learn_who_may_feed, doubted, self._jobs)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
         self._congestion, self._spools = Congestion(), Spools()
