@@ -37,4 +37,4 @@ limit than 1 kB/s. Only a feeder with a large buffer is worse off than in the la
 One of them broke "recorded once": its feeder's buffer filled 2.7 s after the repair, before its kernel resent, and the check excuses that only during a fault. We left the check as it is.
 We know of nothing that a server's socket can send to bring the resend forward. A second connection, or `skywatch feed`, avoids it.
 
-Tests: `test_a_busy_feeder_is_left_to_deliver_after_a_cut` in tests/live/ingest/test_farewells.py. The last there is expected to fail.
+Tests: `test_a_busy_feeder_is_left_to_deliver_after_a_cut` in tests/live/ingest/test_farewells.py. `test_a_feeders_buffer_stops_filling_as_soon_as_its_cut_is_mended` is expected to fail.

@@ -27,6 +27,8 @@ A gateway now knocks again once they have moved, and any new answer keeps `parti
 An independent test found that too, and another hole. A receiver with two connections was struck off at once, so when its other one ended, 55 verdicts were late under no status.
 It is now struck off only once it has two elsewhere. Until then it counts whenever it has none. If it is away for a while and comes back, `partial` ends though the machine may hold that while.
 
+On six machines, with healing after 10 s, `partial` now held through a cut and its return. After a loss of power it ended in 26 and 30 s.
+
 **Open.** `partial` still stays until the machine returns or is removed, if all gateways have restarted together, or if one of its receivers vanishes before it has left that machine. In the second case the two worlds are truly alike. Also:
 
 - A firewall that answers with resets makes a living machine seem dead. So does its restart, to a gateway that starts just then.

@@ -5,6 +5,7 @@ Cured. Found by an independent check of the promises. Receivers and a hub were r
 **Cause.** Frames were flagged only as a socket was read, [by the registry that the node had](revoked-receiver-recorded-after-pause.md). What it held was committed as it was.
 
 **Cure.** The registry keeps the time of each revocation. After a loss of contact, a node asks a majority before it commits anything old. It flags what it read from that time until it learned of it, and drops those uptimes and callsigns.
+In the same case again, no revoked group got a verdict.
 
 **Cost.** One read of the registry after a cut. If that has no majority while the node's log has one, the node gives up after 6 s, and goes by what it knows.
 

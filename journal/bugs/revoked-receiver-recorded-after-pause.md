@@ -6,7 +6,7 @@ The first sweep after a pause ran before the registry's new entry had been read.
 A node that has not swept for 2.5 s now first [proves its registry current](../registry-proof.md), and drops what a revoked connection has left unread.
 
 It waits 2 s for that at most. Waiting for ever would stop intake whenever there is no majority, and lose honest feeders' frames. So a node that cannot
-reach a majority goes by the registry that it has. So does one sweep, if the pause begins inside it.
+reach a majority goes by the registry that it has, and [flags what it read once it knows better](revoked-feeder-judged-after-cut.md). So does one sweep, if the pause begins inside it.
 
 **Cost.** Two reads from storage after a pause. A socket does not say when each byte came, so what a receiver sent to a paused node before its revocation is dropped too.
 

@@ -26,4 +26,16 @@ The check is as strict as before, but now says of each lost reception whether it
 
 In the large runs, one export and two replays said that no archiver had a sound copy of a segment, and worked minutes later. A reader gives each holder 2 s for a first chunk. Untried: ask them all again, for longer, before giving up.
 
-No test shows any of this. The two-connection schedule of tests/faults/test_schedules.py has uneven feeders and must record every reception once, but its world is small.
+**A way round the rules.** Two nodes [could close a receiver's two connections within a second](parting-loses-frames.md), and a woken node could close a stalled one. That fits the second row's times, after returns, and is cured.
+
+**A third look,** with `datacenters --machines 3 --world medium --uneven`. "Recorded once" held in both runs:
+
+| seed | faults | sent | not recorded, and excused |
+| --- | --- | --- | --- |
+| 4002, before that cure | a freeze and a cut, of 40 s | 1,822,885 | 0 |
+| 4003, with its first half | a freeze and a loss of power, of 75 s | 3,004,393 | 11,402 |
+
+**Tried.** With a hub's large receive buffer on every socket, a frozen node's kernel takes two minutes of a busy feeder, which it otherwise does not. We did not keep it. Feeders would then stay on a frozen node for minutes,
+and all of that would be lost if it were killed, where now they lose a few seconds and move.
+
+Tests: the last of tests/live/ingest/test_farewells.py shows the full socket, and is expected to fail. The two-connection schedule of tests/faults/test_schedules.py has uneven feeders, but its world is small.

@@ -11,6 +11,7 @@ import pytest
 
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.sweep import Feeders
+from skywatch.testbed.simulator import readsb
 from tests.core.intake.streams import hello
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import cut_off, messages
@@ -103,3 +104,13 @@ async def test_a_feeders_buffer_stops_filling_as_soon_as_its_cut_is_mended(monke
             writer.write(messages([0]))
             await until(lambda: feeder.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[2] >= 5)
         await until(lambda: rig.serials(0), timeout_s=2)
+
+
+@pytest.mark.xfail(reason="uneven-feeders-lose-frames", strict=True, raises=TimeoutError)
+async def test_a_frozen_nodes_kernel_takes_two_minutes_of_a_busy_feeder():
+    async with Rig() as rig:
+        with socket.create_connection(("127.0.0.1", rig.specs[0].ports["feed"]), 2) as feeder:
+            feeder.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, readsb.SEND_BUFFER_BYTES)
+            feeder.sendall(hello(uuid_of("r0")))
+            await until(lambda: rig.nodes[0].facts.get("feeders"))
+            feeder.sendall(bytes(120 * 8000))  # the node shares this thread

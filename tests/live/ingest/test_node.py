@@ -387,6 +387,7 @@ async def test_cut_off_it_refuses_feeders_keeps_what_it_read_and_recovers():
         rig.world.isolate("a")
         writer.write(messages(range(50)))
         await until(lambda: "refusing feeders" in rig.nodes[0].problems())
+        await asyncio.sleep(0.1)  # the door's own task shuts it, a turn of the loop later
         writer.write(messages(range(50, 60)))
         assert "cannot record" in rig.nodes[0].problems()[0]
         with pytest.raises(ConnectionRefusedError):
