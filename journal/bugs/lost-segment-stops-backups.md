@@ -8,6 +8,9 @@ Found by an independent test of the operator's tools. One bit flipped in a durab
 
 **Not chosen.** A backup that leaves the segment out by itself would replace a whole backup by a partial one whenever a machine was briefly down. A list of lost segments in the registry would need a case in each reader, and would drop the sound parts.
 
-**Cost.** If a segment's index is what was lost, a search by time that happens to probe it still fails.
+**What an independent test of the fix found.** One damaged file of tracks took 81,778 sound receptions with it, since a part was kept only whole. Tables that stand alone now go alone.
+And a folder copied from an encrypted backup, as the runbook then advised, passed for a sound and empty segment, so exports lacked a fifth of their rows with exit 0. Its wrapping manifest now fits no segment.
+
+**Cost.** Receptions and their verdicts are encoded against each other, so losing either file gives up both. The retention never thins what is left. If a segment's index is what was lost, a search by time that happens to probe it still fails.
 
 **Tests.** tests/history/archive/test_giving_up.py.

@@ -14,6 +14,7 @@ from skywatch.history.backups.making import copy_cluster
 from skywatch.history.backups.places import Backup
 from skywatch.history.backups.taking import take
 from tests.history.archive.stores import DURABLE
+from tests.history.archive.test_backing_up import back_up
 from tests.history.archive.test_object_store import alarms, configure
 
 
@@ -55,6 +56,35 @@ def test_status_backups_and_the_retention_carry_on(run, tmp_path, harm):
         rig.skipped_s = 3 * 86_400
         await asyncio.sleep(200)
         assert all(rig.thinned("b")[:6])
+
+    run(story)
+
+
+def test_lost_tracks_take_no_verdicts_with_them(run):
+    async def story(rig):
+        rig.tracked = 3
+        await asyncio.sleep(150)
+        rig.pipeline.kill()
+        whole = await count_verdicts(rig)
+        for machine in rig.archivers:
+            min(
+                (rig.folder(machine) / "segments" / rig.segments()[1].name).glob("tracks-*")
+            ).unlink()
+        await give_up_second(rig)
+        assert await count_verdicts(rig) == whole
+
+    run(story)
+
+
+def test_a_copy_from_an_encrypted_backup_does_not_pass_for_the_segment(run, tmp_path):
+    async def story(rig):
+        await asyncio.sleep(150)
+        rig.pipeline.kill()
+        whole, name = await count_verdicts(rig), rig.segments()[1].name
+        await back_up(rig, tmp_path / "backup", encrypt=True)
+        shutil.rmtree(own := rig.folder("a") / "segments" / name)
+        shutil.copytree(tmp_path / "backup/archive/segments" / name, own)
+        assert await count_verdicts(rig) == whole
 
     run(story)
 

@@ -2,6 +2,10 @@
 
 import asyncio
 import contextlib
+from collections.abc import Container
+from typing import Final
+
+from msgspec.structs import replace
 
 from skywatch.base.errors import InputError, SkywatchError
 from skywatch.cluster.config import Config
@@ -9,10 +13,13 @@ from skywatch.cluster.registry import Registry
 from skywatch.history.archive.bucket import Bucket
 from skywatch.history.archive.catalogue import Catalogue, Segment, number_of
 from skywatch.history.archive.folder import Folder
-from skywatch.history.archive.manifest import Manifest
+from skywatch.history.archive.manifest import OTHER_FRAMES, File, Manifest
 from skywatch.history.archive.shelf import Shelf, put
 from skywatch.history.archive.sources import Sources
 from skywatch.storage.log import Store
+
+_SELF_CONTAINED: Final = {"tracks", "uptimes", *OTHER_FRAMES}
+"""A part's other tables can be read only together, as its receptions and verdicts are."""
 
 
 async def give_up(config: Config, store: Store, registry: Registry, name: str) -> Manifest:
@@ -27,12 +34,7 @@ async def give_up(config: Config, store: Store, registry: Registry, name: str) -
         raise SkywatchError(
             f"{min(silent)} does not answer, and may have segment {name}: start it, or remove it"
         )
-    remainders = (
-        Manifest(
-            [p for p in each.parts if sound.keys() >= {*p.files.values()}], True, each.suspects
-        )
-        for each in manifests
-    )
+    remainders = (_remainder(each, sound.keys()) for each in manifests)
     left = max(remainders, key=_size, default=Manifest([], thinned=True))
     shelf, contents = _shelf(config, registry), {file.name: sound[file] for file in left.files}
     await asyncio.to_thread(put, shelf, shelf.name_of(segment), left, contents.__getitem__)
@@ -47,6 +49,17 @@ async def _named(catalogue: Catalogue, name: str) -> Segment:
                 raise InputError(f"segment {name} is too new: try again after the next is listed")
             return segment
     raise InputError(f"there is no segment {name}; `status` names one like 2027-01-05/00000042")
+
+
+def _remainder(manifest: Manifest, sound: Container[File]) -> Manifest:
+    parts = []
+    for part in manifest.parts:
+        tables = {table for table, file in part.files.items() if file in sound}
+        if part.files.keys() - tables - _SELF_CONTAINED:
+            tables &= _SELF_CONTAINED
+        if files := {table: file for table, file in part.files.items() if table in tables}:
+            parts.append(replace(part, files=files))
+    return Manifest(parts, True, manifest.suspects)
 
 
 def _size(manifest: Manifest) -> int:

@@ -10,6 +10,8 @@ from skywatch.base.errors import FormatError
 
 OTHER_FRAMES: Final = ("squitters", "unplaced")
 """The tables of the recorded frames that are no receptions."""
+ENCRYPTED_MANIFEST: Final = "manifest.encrypted"
+"""A manifest that lists this file only wraps an encrypted backup's copy."""
 
 Kind: TypeAlias = Literal[
     "index",  # what each reception entry and tick held, and the uptimes
@@ -63,6 +65,8 @@ class Manifest(msgspec.Struct, frozen=True):
 
         Only the index is sure to reach them, and only if no earlier format or retention shaped it.
         """
+        if any(file.name == ENCRYPTED_MANIFEST for file in self.files):
+            return False
         compare = operator.eq if self.format == "archive/3" and not self.thinned else operator.le
         ranges = (each for p in self.parts if p.kind == "index" for each in p.ranges.items())
         return all(compare(last, ends.get(log, 0)) for log, (_, last) in ranges)

@@ -4,12 +4,11 @@ A segment's files and its manifest are each encrypted. A plain manifest lists th
 shelf underneath finishes, checks and replaces them as it does any segment.
 """
 
-from typing import Final
-
 from skywatch.base.errors import InputError
 from skywatch.cluster.backups.cipher import Cipher
 from skywatch.history.archive.catalogue import Segment
 from skywatch.history.archive.manifest import (
+    ENCRYPTED_MANIFEST,
     File,
     Manifest,
     Part,
@@ -17,8 +16,6 @@ from skywatch.history.archive.manifest import (
     encode_manifest,
 )
 from skywatch.history.archive.shelf import Arrival, Shelf
-
-_MANIFEST: Final = "manifest.encrypted"
 
 
 def require_plain(name: str, manifest: Manifest | None) -> None:
@@ -42,9 +39,9 @@ class EncryptedShelf:
 
     def manifest(self, name: str) -> Manifest | None:
         file = _inner_manifest(self._shelf.manifest(name))
-        if not (file and file.matches(data := self._shelf.read(name, _MANIFEST))):
+        if not (file and file.matches(data := self._shelf.read(name, ENCRYPTED_MANIFEST))):
             return None
-        if (plain := self._cipher.decrypt(f"{name}/{_MANIFEST}", data)) is None:
+        if (plain := self._cipher.decrypt(f"{name}/{ENCRYPTED_MANIFEST}", data)) is None:
             raise InputError(f"the backup's segment {name} is encrypted with another key")
         return decode_manifest(plain)
 
@@ -69,7 +66,7 @@ class _Draft:
             self._files[file] = File.of(file, data)
 
     def finish(self, manifest: bytes) -> None:
-        self.stage({_MANIFEST: manifest})
+        self.stage({ENCRYPTED_MANIFEST: manifest})
         self._draft.finish(encode_manifest(Manifest([Part("whole", {}, self._files)])))
 
     def abandon(self) -> None:
@@ -77,4 +74,8 @@ class _Draft:
 
 
 def _inner_manifest(outer: Manifest | None) -> File | None:
-    return next((file for file in outer.files if file.name == _MANIFEST), None) if outer else None
+    return (
+        next((file for file in outer.files if file.name == ENCRYPTED_MANIFEST), None)
+        if outer
+        else None
+    )
