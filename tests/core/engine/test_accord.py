@@ -38,22 +38,29 @@ def test_three_forgers_who_turn_on_a_smooth_track_open_no_incident(honest):
     assert not stage.incidents
 
 
-@pytest.mark.parametrize("honest", [1, 2])
-def test_three_forgers_cannot_confirm_an_incident_while_an_honest_clock_disagrees(honest):
+@pytest.mark.parametrize("honest", [0, 1, 2])
+def test_three_forgers_cannot_confirm_an_incident(honest):
     stage = framed_by_three(honest, 0)
     stage.run()
     assert is_only_unconfirmed(stage, "a wrong clock")
 
 
+def test_three_forgers_cannot_confirm_an_incident_by_meeting_an_honest_range():
+    """They need only delay their copies alike. The ranges are then those of a true spoof."""
+    stage = Stage().fly(0, 30, truth=north(30), by=range(4))
+    stage.run()
+    assert is_only_unconfirmed(stage, "a wrong clock")
+
+
 def test_a_majority_that_is_blind_to_an_error_does_not_hide_it():
-    """Three stand on the line across which the claim is mirrored."""
+    """Three stand on the line across which the claim is mirrored. The rest could be forgers."""
     stage = among((0, -90), (0, 10), (0, 120), (130, -40), (90, 70))
     for number, t in enumerate(np.arange(0, 8, 0.5)):
         by = (0, 1, 2) if number % 2 else (0, 2, 3, 4)
         stage.send(t, passing_by(-60, 0)(t), passing_by(60, 0)(t), by)
     stage.run()
     (time,) = opened_at(stage)
-    assert time < 5 and stage.incidents[0].confidence == "confirmed"
+    assert time < 5 and is_only_unconfirmed(stage, "a wrong clock")
 
 
 @pytest.mark.parametrize(("before_km", "after_km", "incidents"), [(0, 1.5, 1), (1.5, 0, 0)])

@@ -176,13 +176,14 @@ def test_a_jump_that_nothing_takes_a_side_on_has_a_radius_that_covers_both(spoof
 
 
 @pytest.mark.parametrize("pause_s", [0, 10])
-def test_without_clocks_a_jump_is_alerted_though_it_flickered_first(pause_s):
+@pytest.mark.parametrize("way", ["north_km", "east_km"])
+def test_without_clocks_a_jump_is_alerted_though_it_flickered_first(way, pause_s):
     stage, holds_s = Stage(), 60 + pause_s
     for t in np.arange(0, 90, 0.5):
         out = t >= holds_s or (20 < t < 59 and t % 2 < 1)
-        stage.send(t, cruise(t, north_km=20 * out), cruise(t), clocked=False)
+        stage.send(t, cruise(t, **{way: 20 * out}), cruise(t), clocked=False)
     stage.run()
-    assert [0 < change.issued - T0 - holds_s < 5 for change in opened(stage)] == [True]
+    assert [20 < change.issued - T0 < holds_s + 5 for change in opened(stage)] == [True]
 
 
 @pytest.mark.parametrize(("every_s", "alerted"), [(2, True), (4, True), (5, False), (8, False)])
@@ -220,6 +221,12 @@ def test_without_clocks_a_small_jump_is_unconfirmed_and_takes_no_side(true_km):
     assert all(change.true_radius_km > 10 for change in stage.incidents)
 
 
+@pytest.mark.xfail(reason="spoof-end-opens-incident", strict=True)
+def test_without_clocks_the_honest_messages_after_an_unseen_spoof_are_not_suspect():
+    stage = Stage().fly(0, 20, partial(cruise, north_km=10), clocked=False)
+    assert "suspect" not in kinds(stage.fly(20, 90, clocked=False).run(), 25)
+
+
 def test_a_thinly_heard_twin_that_misses_some_beats_has_not_jumped_to_the_other():
     stage, other = Stage(), passing_by(40, 30)
     for k, t in enumerate(np.arange(0, 40, 0.5)):
@@ -235,10 +242,35 @@ def test_a_jump_beyond_what_the_type_code_has_always_declared_is_alerted():
     assert [change.issued - T0 < 25 for change in opened(stage)] == [True]
 
 
-def test_a_twin_that_misses_some_beats_as_the_same_receivers_hear_the_other_is_never_confirmed():
+def twin_that_misses_some_beats():
     stage, other, how = Stage(), passing_by(40, 30), {"by": range(3), "clocked": False}
     stage.fly(0, 20, **how).fly(20.25, 40, other, other, **how).fly(25, 40, **how).run()
-    assert is_only_unconfirmed(stage, "a second aircraft")
+    return stage
+
+
+def test_a_twin_that_misses_some_beats_as_the_same_receivers_hear_the_other_is_never_confirmed():
+    assert is_only_unconfirmed(twin_that_misses_some_beats(), "a second aircraft")
+
+
+@pytest.mark.xfail(reason="level-twins-convicted", strict=True)
+def test_a_twin_that_misses_some_beats_as_the_same_receivers_hear_the_other_opens_no_incident():
+    assert not twin_that_misses_some_beats().incidents
+
+
+@pytest.mark.parametrize("km", [5, 20])
+@pytest.mark.parametrize(
+    "way",
+    [
+        "north_km",
+        pytest.param("east_km", marks=pytest.mark.xfail(reason="flicker-missed", strict=True)),
+    ],
+)
+def test_without_counters_a_spoof_of_one_second_in_four_is_alerted(way, km):
+    stage = Stage().fly(0, 20, clocked=False)
+    for k, t in enumerate(np.arange(20, 60, 0.5)):
+        stage.send(t, cruise(t, **{way: -km * (k % 8 < 2)}), cruise(t), clocked=False)
+    stage.run()
+    assert [change.issued - T0 < 35 for change in opened(stage)] == [True]
 
 
 def test_a_twin_that_was_outvoted_has_not_jumped_when_the_crowd_goes_over_to_it():

@@ -94,6 +94,21 @@ def test_without_clocks_only_a_claim_that_comes_all_the_way_back_is_cleared():
     assert [len(result.alerts_of(flight, state="closed")) for flight in flights] == [1, 0]
 
 
+def test_without_clocks_a_spoof_that_shrinks_is_not_cleared_though_the_course_is_unknown():
+    sky = h.Sky(1, 300)
+    sky.add_receivers(40, 400)
+    sky.remove_clocks()
+    sky.add_traffic(60, 350)
+    entered = sky.add_flight(h.straight(0, -30, 90, 230, at=160), start=80)
+    entered.claim = h.shifted(entered.course, lambda t: (0, np.where(t < 160, 200, 20)))
+    turned = sky.add_flight(h.circle(0, -30, 15, 200))
+    parts = turned.course, h.straight(0, 170, 0, 200, 100), h.shifted(turned.course, h.step(0, 20))
+    turned.claim = lambda t: np.choose(np.digitize(t, (100, 160)), [part(t) for part in parts])
+    result = h.score(sky)
+    assert len(result.alerts_of(entered, turned, state="opened")) == 2
+    assert not result.alerts_of(entered, turned, state="closed")
+
+
 @pytest.mark.parametrize(
     ("clean_s", "km", "renewals"), [(24, 150, 1), (20, 2, 1), (0, 150, 1), (4, 2, 0), (0, 5, 0)]
 )

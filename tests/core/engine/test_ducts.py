@@ -6,14 +6,18 @@ import pytest
 
 from tests.support import skies as h
 
+LEAKS = pytest.mark.xfail(reason="duct-without-clocks", strict=True)
 
-@pytest.mark.parametrize("clocked", [True, False])
-def test_a_duct_convicts_nobody_with_clocks_and_confirms_nothing_without(clocked):
+
+@pytest.mark.parametrize(
+    ("clocked", "seed"), [(True, 1), (False, 1), (False, 2), pytest.param(False, 8, marks=LEAKS)]
+)
+def test_a_duct_convicts_nobody(clocked, seed):
     def far_off(number):
         east, north = 750 * math.cos(number / 40), 650 * math.sin(number / 40)
         return h.straight(east, north, 0, 120, at=300)
 
-    sky = h.Sky(1, 300)
+    sky = h.Sky(seed, 300)
     for receiver in sky.add_receivers(30, 120):
         receiver.range_km, receiver.has_clock = 170, clocked
     sky.add_traffic(40, 110)
@@ -23,6 +27,4 @@ def test_a_duct_convicts_nobody_with_clocks_and_confirms_nothing_without(clocked
     result = h.score(sky)
     assert len(result.of(*ducted)) > 5000
     opened = [alert["aircraft"] for alert in result.opened()]
-    assert opened == [victim.name] if clocked else victim.name in opened
-    false = [alert for alert in result.alerts if alert["aircraft"] != victim.name]
-    assert all(a["confidence"] == "unconfirmed" and "duct" in a["evidence"] for a in false)
+    assert opened == [victim.name]

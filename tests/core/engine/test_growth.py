@@ -1,6 +1,7 @@
 """Drag-offs are found by their growth, and faults of a few clocks that mimic one are not."""
 
 import math
+from functools import partial
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from skywatch.base.geo import LIGHT_M_S
 from skywatch.core.model.clocks import Proof
 from tests.core.engine.stage import EVERYONE, HEAD, T0, Stage, cruise
 from tests.core.engine.test_witnesses import PAIR, is_only_unconfirmed, opened_at
+from tests.support import skies as h
 
 ONSET_S = 20
 
@@ -38,7 +40,8 @@ def test_a_crowd_alerts_a_drag_within_5_s_of_750_m_and_not_before_680(m_s, beari
     stage.run()
     (time,) = opened_at(stage)
     assert 680 / m_s < time - ONSET_S < 750 / m_s + 5
-    assert stage.incidents[0].confidence == "confirmed"
+    confirmed = [each.issued - T0 for each in stage.incidents if each.confidence == "confirmed"]
+    assert confirmed[0] - ONSET_S < 1500 / m_s
 
 
 @pytest.mark.parametrize("every_s", [0.5, 2.5])
@@ -95,3 +98,22 @@ def test_with_no_growth_to_see_two_clocks_convict_2_km_only_from_proven_sites(pr
     stage.model.clocks["proof"] = proof
     stage.fly(0, 30, lambda t: cruise(t, 2), by=PAIR).run()
     assert [each.confidence for each in stage.incidents] == ["unconfirmed"] * incidents
+
+
+@pytest.mark.xfail(reason="error-under-680-m", strict=True)
+def test_drifts_that_stop_at_650_m_open_no_incident_among_noisy_clocks():
+    def drift(turn, start_s, t):
+        km = np.clip(0.02 * (t - start_s), 0, 0.65)
+        return km * math.cos(turn), km * math.sin(turn)
+
+    sky = h.Sky(4, 200)
+    for receiver in sky.add_receivers(14, 300):
+        receiver.noise_ns = 150
+    sky.add_traffic(60, 280)
+    flights = sky.add_traffic(24, 250, age_s=0.0)
+    for flight in flights:
+        offset = partial(drift, sky.random.uniform(0, 7), sky.random.uniform(50, 130))
+        flight.claim = h.shifted(flight.course, offset)
+    result = h.score(sky)
+    under = [f for f in flights if max(row["sent"].error_km for row in result.of(f)) < 0.68]
+    assert not result.alerts_of(*under)

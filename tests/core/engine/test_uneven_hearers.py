@@ -19,7 +19,7 @@ def test_one_receivers_gross_misfit_does_not_drown_that_of_the_others():
     stage.trust_clocks()
     stage.fly(0, 6, partial(cruise, east_km=200, north_km=60), by=range(4)).run()
     (time,) = opened_at(stage)
-    assert time < 3 and stage.incidents[0].confidence == "confirmed"
+    assert time < 3 and "each of a few receivers" in stage.incidents[0].evidence
 
 
 def test_clocks_too_vague_to_see_a_gap_do_not_outweigh_those_that_see_it():

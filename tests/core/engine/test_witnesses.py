@@ -107,6 +107,13 @@ def test_a_twin_at_another_height_that_takes_over_on_the_very_beat_is_never_conf
     assert is_only_unconfirmed(stage, "a second aircraft")
 
 
+@pytest.mark.xfail(reason="level-twins-convicted", strict=True)
+def test_a_twin_at_another_height_that_takes_over_on_the_very_beat_opens_no_incident():
+    stage = clockless().fly(0, 20).fly(20, 90, north(20), north(20), alt_m=7000)
+    stage.run()
+    assert not stage.incidents
+
+
 def test_a_jump_to_another_height_after_a_missed_beat_is_another_aircraft():
     stage = clockless().fly(0, 20).fly(21, 30, north(20), north(20), alt_m=7000)
     stage.run()
@@ -249,6 +256,12 @@ def test_one_wrong_altitude_costs_only_its_own_verdict():
     assert not stage.incidents
 
 
+def test_an_altitude_that_steps_during_a_gap_is_never_clean():
+    stage = Stage().fly(0, 20).fly(31, 60, alt_m=6500)
+    assert "clean" not in kinds(stage.run(), 20)
+    assert "altitude" in stage.incidents[0].evidence
+
+
 def circling(t):
     return near(2.5 * math.sin(t / 80), 200 + 2.5 * math.cos(t / 80))
 
@@ -259,17 +272,19 @@ def test_lingering_in_a_spot_convicts_unless_an_airport_would_explain_it(alt_m, 
     assert kinds(stage.fly(0, 8, circling, by=PAIR, alt_m=alt_m).run(), 4) == {kind}
 
 
-def test_a_jump_into_a_spot_is_alerted_at_its_second_message():
+def test_a_jump_into_a_spot_is_alerted_at_its_fourth_message():
     stage = with_zone(clockless(), ZoneKind.SPOT, near(0, 200), 5)
     stage.fly(0, 20, by=PAIR).fly(20, 25, circling, by=PAIR).run()
-    assert opened_at(stage) == [pytest.approx(20.6, abs=0.1)]
+    assert opened_at(stage) == [pytest.approx(21.6, abs=0.1)]
 
 
+@pytest.mark.parametrize("other_alt_m", [2000, 10_000])
 @pytest.mark.parametrize(("other_until_s", "incidents"), [(40, 0), (20, 1)])
 def test_a_take_off_in_a_spot_is_no_jump_while_its_address_goes_on_elsewhere(
-    other_until_s, incidents
+    other_until_s, incidents, other_alt_m
 ):
-    stage = with_zone(clockless(), ZoneKind.SPOT, near(0, 200), 5).fly(0, other_until_s, by=PAIR)
+    stage = with_zone(clockless(), ZoneKind.SPOT, near(0, 200), 5)
+    stage.fly(0, other_until_s, by=PAIR, alt_m=other_alt_m)
     stage.fly(20.25, 26, circling, circling, by=(1, 2), alt_m=2000).run()
     assert len(opened_at(stage)) == incidents
 

@@ -30,6 +30,7 @@ _SAMPLED_WHOLLY: Final = 20  # newcomers. More share as many samples.
 _SCATTER_M: Final = 400.0  # of honest claims
 _MISPLACED_M: Final = 1000.0  # a smaller slip is left to the survey that follows probation
 _METRES_PER_DEGREE: Final = 111_200.0
+_LOWEST_M, _HIGHEST_M = -500.0, 9000.0  # of any ground; a fit beyond them has gone astray
 _HORIZON_M: Final = 4120.0  # for the root of each metre of height
 _BEYOND_HORIZON_M: Final = 80e3
 
@@ -145,7 +146,7 @@ def _by_timing(echoes: Array, place: np.void) -> Audition:
     leverage = abs(np.linalg.qr(free_slopes).R[-1, -1]) / np.sqrt(per_aircraft)
     error_m = abs(found_m - place["alt_m"])
     is_refuted = error_m > WRONG_HEIGHT_M and error_m * leverage > 3 * scatter_m
-    height_m = float(found_m) if is_refuted else None
+    height_m = float(found_m) if is_refuted and _LOWEST_M < found_m < _HIGHEST_M else None
     radius_m = 2.5 * sigma_m * np.sqrt(variances @ [1.0, np.cos(np.radians(lat)) ** 2])
     listed = np.array([[place[axis] for axis in "xyz"]])
     if _ranges_m(listed, lat, lon, place["alt_m"])[0] > max(_MISPLACED_M, radius_m):

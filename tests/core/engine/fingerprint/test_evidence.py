@@ -218,8 +218,8 @@ def test_another_aircraft_that_takes_over_an_address_is_no_spoof(crowd_of, best)
 
 @at_best
 def test_the_incident_closes_once_the_claim_is_seen_to_be_true_again(crowd_of, best):
-    crowd = crowd_of().fly(0, 30, claim=north(600)).fly(30, 110)
-    assert kinds(crowd.run(), 90) == {best}
+    crowd = crowd_of().fly(0, 20).fly(20, 50, claim=north(600)).fly(50, 130)
+    assert kinds(crowd.run(), 110) == {best}
     assert states(crowd) == (["opened", "closed"] if best == "clean" else ["opened"])
 
 

@@ -1,5 +1,7 @@
 """Most or all aircraft share one offset, and nothing has flagged them."""
 
+from functools import cache
+
 import numpy as np
 import pytest
 
@@ -29,6 +31,25 @@ def test_clocks_that_start_under_a_shared_offset_are_never_published_wrong(share
     for _ in world.seconds(15):
         assert np.percentile(np.append(world.errors()[0], 0), 95) < 400
     assert_unharmed(world, 0.95, error_m=250)
+
+
+@cache
+def mistimed_in_a_hundred_districts():
+    """How many comparisons of published clocks are over 500 m out, in each of the first 20 s."""
+    world = World(40, receivers=1500, aircraft=3000, side_m=5500e3)
+    world.spoof_m[:] = 540, -720
+    counts = [np.count_nonzero(world.errors()[0] > 500) for _ in world.seconds(20)]
+    assert world.usable.mean() > 0.9
+    return counts
+
+
+def test_districts_that_are_surveyed_late_do_not_go_on_believing_an_offset():
+    assert mistimed_in_a_hundred_districts()[-1] < 100
+
+
+@pytest.mark.xfail(reason="late-district-believes-offset", strict=True)
+def test_nor_do_they_believe_it_at_first():
+    assert max(mistimed_in_a_hundred_districts()) < 100
 
 
 def test_the_offset_is_found_and_only_its_aircraft_are_given_it():

@@ -129,6 +129,13 @@ def test_without_clocks_it_may_be_a_spoof_towards_the_image_and_confirms_no_inci
     assert {alert["confidence"] for alert in h.score(sky).alerts} == {"unconfirmed"}
 
 
+@pytest.mark.xfail(reason="near-images-convict", strict=True)
+def test_without_clocks_a_list_that_lacks_its_signs_opens_no_incident():
+    sky = slipped((52.0, -4.0), 20, 60)
+    sky.remove_clocks()
+    assert not h.score(sky).alerts
+
+
 @pytest.mark.parametrize("count", [3, 6])
 def test_a_few_near_images_are_named_and_their_sound_neighbours_are_not(count):
     sky = slipped((52.0, -1.7), count, 25)

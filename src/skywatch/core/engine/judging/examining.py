@@ -103,9 +103,8 @@ def _has_leapt(track: Track, time: float) -> bool:
 
 @inner
 def _may_be_twin(aircraft: Aircraft, track: Track, other: Track, time: float) -> bool:
-    """A track at another height is another aircraft's, until the one that it left falls silent."""
-    level = kinematics.is_level(track.alt_m - other.alt_m, abs(time - other.motion.time))
-    return not level and (time - track.began < GLITCH_S or is_shared(aircraft, track, other, time))
+    """A new track may be another aircraft's, until the one that it left falls silent."""
+    return time - track.began < GLITCH_S or is_shared(aircraft, track, other, time)
 
 
 @inner

@@ -52,6 +52,7 @@ NOT_AGAINST = -2.0
 _PLAIN_LEAP_M = 1300.0
 _SEAMLESS_S = 1.3  # two messages, since a track begins with a pair
 _WELL_HEARD = 0.8
+_IN_LINE = 0.8  # the cosine of the widest angle from its course that counts
 _BEHIND = 4  # more messages, in which a backlog would give itself away
 
 
@@ -240,10 +241,13 @@ def _is_one_flight(aircraft: Aircraft, old: Track, new: Track, message: Message,
     would be at its own height, and would not begin on the very beat at which the first fell silent.
     """
     gap_s = new.began - old.motion.time
-    witnessed = new.corroborated + kinematics.is_flickering(old, message.claim.time) >= 2
+    flickering = kinematics.is_flickering(old, message.claim.time)
+    witnessed = new.corroborated + flickering >= 2
     if new.leap_m < _PLAIN_LEAP_M or not witnessed or gap_s < 0.0:
         return False
-    paced = (1 if message.clocked else OUTLAST_GLITCH) + _BEHIND * kinematics.is_behind(old, new)
+    ahead = kinematics.cosine_ahead(old, new)
+    dated = message.clocked or (flickering and abs(ahead) < _IN_LINE)  # a backlog would be in line
+    paced = (1 if dated else OUTLAST_GLITCH) + _BEHIND * (ahead < -_IN_LINE)
     if not kinematics.is_steady(new, paced):
         return False
     level = kinematics.is_level(new.alt_m - old.alt_m, new.motion.time - old.motion.time)

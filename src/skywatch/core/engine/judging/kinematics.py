@@ -29,7 +29,6 @@ _LONGEST_STALL_S = 20.0
 _STEADY_MESSAGES = 6
 _CROWD_PACE_S, _CROWD_LASTS_S = 0.3, 2.5
 _FULL_RUN, _HURRIED_COSTS = 16, 5
-_BEHIND = 0.8  # the cosine of the widest angle from straight behind that counts
 _GROSS_JUMP_M = 30_000.0
 _CLIMB_M, _CLIMB_M_S = 150.0, 20.0
 
@@ -63,7 +62,6 @@ def follow(aircraft: Aircraft, tracks: Rows[Track], message: Message) -> None:
         _note_jump(track, other, message, aircraft.incident.began != 0)
     elif _was_glitch(aircraft, track, other, time) and other.corroborated:
         _note_glitch(track, other.motion.time)
-    clearing.note_heading(track)
     if is_shared(aircraft, time) or (track.leap_m and _was_beside(aircraft.sharing, track)):
         track.leap_m = track.reckoning.ended_m = 0.0
     if message.corroborated and honest.is_barometric(message.body):
@@ -136,11 +134,11 @@ def is_steady(track: Track, messages: int) -> bool:
 
 
 @inner
-def is_behind(old: Track, new: Track) -> bool:
-    """Whether the new track is about where the old one came from, as its backlog would be."""
+def cosine_ahead(old: Track, new: Track) -> float:
+    """It is 1 if the new track is straight ahead of the old one, and -1 if straight behind."""
     speed = motion.velocity(old.motion)
     step = new.motion.x - old.motion.x, new.motion.y - old.motion.y, new.motion.z - old.motion.z
-    return dot(step, speed) < -_BEHIND * math.sqrt(dot(step, step) * dot(speed, speed))
+    return dot(step, speed) / math.sqrt(dot(step, step) * dot(speed, speed) + 1.0)
 
 
 @inner

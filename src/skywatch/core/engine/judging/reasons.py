@@ -30,8 +30,9 @@ class Reason(IntEnum):
     JUMP_ONE_CLOCK = 14  # as JUMP_TIMING, but the case needs every one of its receivers
     GROWTH = 15
     GROWTH_FEW_CLOCKS = 16  # one or two receivers could have feigned it
-    DIVIDED_CLOCKS = 17  # arrival times of a few receivers, which fit no other place either
-    GROWTH_SMALL_CROWD = 18  # three receivers could have feigned it, and are half of its clocks
+    DIVIDED_CLOCKS = 17  # arrival times that three receivers could feign, or that fit no place
+    GROWTH_SMALL_CROWD = 18  # three receivers could have feigned it
+    HEIGHT_SMALL_CROWD = 19  # the same
 
 
 class Evidence(NamedTuple):
@@ -48,17 +49,20 @@ _STAYED = (
     "The broadcast position jumped, but the signal's arrival times show the aircraft still on its "
     "old track."
 )
+_WRONG_HEIGHT = "The signal's arrival times do not fit the broadcast altitude."
+_FEW_WRONG = "a wrong clock or site at each of a few receivers"
 _TWIN = "a second aircraft with the same address"
 
 EVIDENCE: Final = {
     Reason.TIMING: Evidence(_MISFIT),
     Reason.ONE_CLOCK: Evidence(_MISFIT, "one receiver with a wrong clock or site"),
     Reason.DOUBTED_SITE: Evidence(_MISFIT, "a receiver that is not where it is listed"),
-    Reason.DIVIDED_CLOCKS: Evidence(_MISFIT, "a wrong clock or site at each of a few receivers"),
+    Reason.DIVIDED_CLOCKS: Evidence(_MISFIT, _FEW_WRONG),
     Reason.GROWTH: Evidence(_DRAGGED),
     Reason.GROWTH_FEW_CLOCKS: Evidence(_DRAGGED, "one or two receivers whose clocks drift"),
     Reason.GROWTH_SMALL_CROWD: Evidence(_DRAGGED, "three receivers whose clocks drift"),
-    Reason.HEIGHT: Evidence("The signal's arrival times do not fit the broadcast altitude."),
+    Reason.HEIGHT: Evidence(_WRONG_HEIGHT),
+    Reason.HEIGHT_SMALL_CROWD: Evidence(_WRONG_HEIGHT, _FEW_WRONG),
     Reason.FINGERPRINT: Evidence(
         "The receivers that hear the aircraft are not those that would hear its broadcast "
         "position.",
@@ -101,3 +105,9 @@ _CONFIRMING: Final = sum(1 << kind for kind, words in EVIDENCE.items() if not wo
 def confirms(reason: int) -> bool:
     """Whether no known innocent cause would give this evidence."""
     return _CONFIRMING >> reason & 1 != 0
+
+
+@inner
+def is_of_height(reason: int) -> bool:
+    """Whether it is the altitude that this evidence shows false."""
+    return reason == Reason.HEIGHT.value or reason == Reason.HEIGHT_SMALL_CROWD.value

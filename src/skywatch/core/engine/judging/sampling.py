@@ -8,6 +8,7 @@ from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.judging import standing
 from skywatch.core.engine.judging.context import Output, Tick
 from skywatch.core.engine.judging.records import Sky, Track
+from skywatch.core.engine.judging.timing import height
 from skywatch.core.engine.judging.timing.honest import is_barometric
 from skywatch.core.engine.judging.timing.truth import radius_at
 from skywatch.core.engine.samples import (
@@ -154,7 +155,8 @@ def _describe(
     doubted = suspect or (warned and unproven) or standing.is_doubted(track, time)
     verified = standing.timing_resolution_km(track, time) < _VERIFIED_KM and not doubted
     sample.standing = DOUBTED * doubted + SUSPECT * suspect + JUMPED * jumped + VERIFIED * verified
-    sample.standing += HEIGHTLESS * (not is_barometric(message.body))
+    heightless = not is_barometric(message.body) or height.is_doubted(track, time)
+    sample.standing += HEIGHTLESS * heightless
     truth = track.truth
     place = claim.x + truth.dx, claim.y + truth.dy, claim.z + truth.dz
     radius_m = radius_at(truth, time) if suspect else math.inf

@@ -17,7 +17,7 @@ from skywatch.core.engine.judging.fingerprint.evidence import inherit as inherit
 from skywatch.core.engine.judging.fingerprint.evidence import (
     resolution_km as fingerprint_resolution_km,
 )
-from skywatch.core.engine.judging.reasons import Reason, confirms
+from skywatch.core.engine.judging.reasons import Reason, confirms, is_of_height
 from skywatch.core.engine.judging.records import Incident, Track
 from skywatch.core.engine.judging.timing import height, honest, misfit, steady, window
 from skywatch.core.engine.judging.timing.truth import place_at, radius_at
@@ -28,7 +28,6 @@ from skywatch.core.physics import FASTEST_M_S
 
 _BELIEVED_KM = 100.0  # a track that is right to this may teach, though it is not called clean
 _TIMING_LASTS_S = 10.0
-_COARSEST_TIMING_KM = 30.0  # beyond this the straight-line fit overstates what it can see
 _UNSEEN_DRAG_M_S = 40.0
 _FLYING_M_S, _AIRLINER_M_S, _HOVER_HEIGHT_M = 100.0, 250.0, 3000.0
 _STRAIN_GAIN = 4.0  # a freeze first looks like a turn, and is up to this many `strain_m` out
@@ -44,7 +43,7 @@ def judge(track: Track, incident: Incident, time: float) -> tuple[int, float]:
     needed_km = _BELIEVED_KM
     if incident.began:
         needed_km = min(clearing.needed_km(track, incident), needed_km) * (not is_misfit(track))
-    if incident.began and incident.reason == Reason.HEIGHT.value:
+    if incident.began and is_of_height(incident.reason):
         needed_km *= time - track.height.confirmed < _TIMING_LASTS_S
     if track.torn or height.has_stepped(track, time):
         needed_km = 0.0
@@ -85,7 +84,7 @@ def timing_resolution_km(track: Track, time: float) -> float:
         seen_m = max(seen_m, honest.least_error_m(track.allowed_m))
     unseen_s = age_s + max(track.window.lag_s, window.MEMORY_S)
     resolution = 1e-3 * (seen_m + _unseen_drag_m_s(track) * unseen_s)
-    return float(resolution) if resolution < _COARSEST_TIMING_KM else math.inf
+    return float(resolution) if resolution < clearing.COARSEST_TIMING_KM else math.inf
 
 
 @inner
@@ -131,7 +130,7 @@ def is_misfit(track: Track) -> bool:
 @inner
 def is_unlocated(track: Track, time: float) -> bool:
     """Whether it is known to be far from its claim, and only the fingerprint can say where."""
-    far = track.in_spot or track.misfit_m > 1e3 * _COARSEST_TIMING_KM
+    far = track.in_spot or track.misfit_m > 1e3 * clearing.COARSEST_TIMING_KM
     return far and is_convicted(track, time) and radius_at(track.truth, time) > 1e4
 
 
@@ -162,7 +161,7 @@ def truth(track: Track, claim: Claim) -> tuple[float, float, float, float]:
         lat, lon = to_lat_lon(place)
         offset_m = math.sqrt(found.dx * found.dx + found.dy * found.dy + found.dz * found.dz)
         misfit_m = track.misfit_m
-        if track.reason != Reason.HEIGHT.value:  # beyond the place found, it is a clock's fault
+        if not is_of_height(track.reason):  # beyond the place found, it is a clock's fault
             misfit_m = min(misfit_m, offset_m + found.radius_m)
         return lat, lon, radius_km, 1e-3 * max(offset_m - found.radius_m, misfit_m)
     if math.isnan(coarse_km):
@@ -177,6 +176,6 @@ def truth(track: Track, claim: Claim) -> tuple[float, float, float, float]:
 @inner
 def inherit(track: Track, old: Track) -> None:
     """Over a short gap an error can grow or shrink, but not by the 100 km of a fingerprint."""
-    track.reason, track.reckoning = old.reason, old.reckoning
+    track.reason, track.reckoning, track.altitude = old.reason, old.reckoning, old.altitude
     track.disputed = old.disputed + track.began - old.motion.time  # a gap settles nothing
     inherit_fingerprint(track.fingerprint, old.fingerprint)

@@ -4,7 +4,7 @@ import math
 
 from skywatch.base.geo import distance_m, to_lat_lon, to_point
 from skywatch.base.jit import inner
-from skywatch.core.engine.judging.reasons import Reason
+from skywatch.core.engine.judging.reasons import is_of_height
 from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.judging.timing import height
 from skywatch.core.engine.outcome import VerdictRow
@@ -24,7 +24,7 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, slot: int, sky: Sky, tick: Tic
     if not pursuit.has_open_messages:
         pursuit.has_open_messages = True
         _gather_open_messages(pursuit, aircraft, sky, tick)
-    is_doubted = aircraft.incident.reason == Reason.HEIGHT.value
+    is_doubted = is_of_height(aircraft.incident.reason)
     for track in sky.tracks[slot]:
         is_doubted |= height.is_suspected(track, verdict.time)
     if is_doubted:

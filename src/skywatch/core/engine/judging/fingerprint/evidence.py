@@ -55,6 +55,11 @@ _MARGIN_IF_UNEXPLAINED: Final = 6.0
 _DOUBT: Final = 4.0
 _MOST_ABSENT: Final = 1.0
 
+_DUCT_M: Final = 1.2e6  # the longest
+_DUCTED_FIT: Final = -3.5
+"""Nats for each hearer. A spoofed aircraft is heard as any other is, and so fits its true place far
+better than this. A duct picks its own hearers, and fits no place."""
+
 
 class Finding(Row):
     time: Float64  # of the tally's last message
@@ -202,8 +207,12 @@ def _weigh(
     )
     finding.doubt = finding.suspect or finding.strength > _DOUBT
     if finding.suspect or unlocated:
-        true, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)
+        true, true_km, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)
         finding.true_lat, finding.true_lon = to_lat_lon(true)
+        if finding.suspect and _may_be_ducted(state, distance_m(claim, centre)):
+            put(scratch.places[0], true, 0.0, 0.0)
+            fit(scratch, hearers, size, 1, true_km, aim(panel, size, true, true_km, crowd), crowd)
+            finding.suspect = scratch.places[0].fit > _DUCTED_FIT * hearers
     elif not (finding.doubt or state.heightless or _is_outnumbered(panel[:size], hearers)):
         lacking = max(_WELL_HEARD_COPIES - copies_per_message(tally), 0.0)
         needed = crowd.margin + _MARGIN_PER_COPY * lacking
@@ -247,6 +256,12 @@ def _is_outnumbered(panel: Rows[Witness], hearers: int) -> bool:
     for witness in panel[hearers:]:
         expected += witness.say * (1.0 - exp(float(witness.fit[rivals.CLAIM])))
     return expected > _MOST_ABSENT * hearers
+
+
+@inner
+def _may_be_ducted(state: Fingerprint, from_hearers_m: float) -> bool:
+    beyond_horizon = 2 * state.finding.unexpected > state.finding.witnesses
+    return beyond_horizon and from_hearers_m < _DUCT_M and not rivals.has_jumped(state.rivals)
 
 
 @inner

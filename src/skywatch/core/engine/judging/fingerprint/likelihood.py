@@ -28,9 +28,9 @@ from skywatch.core.engine.judging.fingerprint.panel import (
     Witness,
 )
 
-_POWER_SHIFTS: Final = np.array([0, -3, 3, 6, 12])
+_POWER_SHIFTS: Final = np.array([0, -3, 3, 6, 12, 18])
 """Transponders differ by up to 20 dB, which moves every receiver's rings in or out together."""
-_POWER_LOG_PRIOR: Final = np.array([0.0, -1.5, -1.5, -4.0, -6.0])
+_POWER_LOG_PRIOR: Final = np.array([0.0, -1.5, -1.5, -4.0, -6.0, -8.0])
 _COMMON_WEIGHT: Final = np.array([1 / 3.5**2, 1e-3])
 """One over the variance of a transponder's power in dB, and of the time of sending."""
 _DOUBT_OF_HEARING, _DOUBT_OF_SILENCE, _PROVEN_MARGIN = 0.55, 0.75, 11.0

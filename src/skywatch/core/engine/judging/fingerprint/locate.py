@@ -31,14 +31,14 @@ def put(place: Place, origin: Point, east_km: float, north_km: float) -> None:
 @inner
 def locate(
     scratch: Scratch, hearers: int, size: int, near: Point, height_km: float, crowd: Crowd
-) -> tuple[Point, float]:
-    """The likely place, and a 95% radius in kilometres. A low height may be false too."""
+) -> tuple[Point, float, float]:
+    """The likely place, its height and a 95% radius, in km. A low height may be false too."""
     place, radius_km, best = _search(scratch, hearers, size, near, height_km, crowd)
     if height_km < _LOW_KM:
         high, high_radius_km, high_best = _search(scratch, hearers, size, near, _CRUISE_KM, crowd)
         if high_best > best + _FALSE_HEIGHT:
-            return high, high_radius_km
-    return place, radius_km
+            return high, _CRUISE_KM, high_radius_km
+    return place, height_km, radius_km
 
 
 @inner

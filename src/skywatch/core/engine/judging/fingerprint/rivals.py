@@ -370,6 +370,11 @@ def _least_lead(ratios: Rows[float]) -> float:
 
 
 @inner
+def has_jumped(rivals: Rivals) -> bool:
+    return _jump_km(rivals) > 0
+
+
+@inner
 def _jump_km(rivals: Rivals) -> float:
     east_km, north_km = float(rivals.jump_east_km), float(rivals.jump_north_km)
     return math.sqrt(east_km * east_km + north_km * north_km)
@@ -377,4 +382,4 @@ def _jump_km(rivals: Rivals) -> float:
 
 @inner
 def _place_count(rivals: Rivals) -> int:
-    return _BEFORE_JUMP + (_jump_km(rivals) > 0)
+    return _BEFORE_JUMP + has_jumped(rivals)

@@ -46,6 +46,24 @@ def screen(dissent: Dissent, ranges: Rows[Range], count: int, prior_m2: float, t
 @inner
 def backers(ranges: Rows[Range], count: int, radius_m: float) -> int:
     """Move the most ranges that agree on the claim to the front. Returns how many, if 2 or more."""
+    rg.swap(ranges, 0, _most_agreed(ranges, count, radius_m)[0])
+    found = 1
+    for index in range(1, count):
+        if _agree(ranges[0], ranges[index], radius_m):
+            rg.swap(ranges, index, found)
+            found += 1
+    return found if found > 1 else 0
+
+
+@inner
+def accusers(ranges: Rows[Range], count: int, radius_m: float) -> int:
+    """The fewest ranges that must be wrong, if the claim is right."""
+    return count - _most_agreed(ranges, count, radius_m)[1]
+
+
+@inner
+def _most_agreed(ranges: Rows[Range], count: int, radius_m: float) -> tuple[int, int]:
+    """The range that most agree with on the claim, and how many do, itself included."""
     best, most = 0, 0
     for index in range(count):
         agreeing = 0
@@ -53,13 +71,7 @@ def backers(ranges: Rows[Range], count: int, radius_m: float) -> int:
             agreeing += _agree(ranges[index], ranges[other], radius_m)
         if agreeing > most:
             best, most = index, agreeing
-    rg.swap(ranges, 0, best)
-    found = 1
-    for index in range(1, count):
-        if _agree(ranges[0], ranges[index], radius_m):
-            rg.swap(ranges, index, found)
-            found += 1
-    return found if found > 1 else 0
+    return best, most
 
 
 @inner

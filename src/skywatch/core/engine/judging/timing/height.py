@@ -38,6 +38,7 @@ class Height(Row):
     time: Float64
     confirmed: Float64  # when the altitude was last shown to be about right
     suspected: Float64  # when the claimed place last fitted only at another height
+    doubted: Float64  # and by more than wrong heights of sites could feign
     refuted_s: Float32  # for how long both estimates have been against it
     # Fading sums: with every receiver, and without the steepest.
     messages: Annotated[Rows[Float32], 2]
@@ -87,8 +88,14 @@ def is_suspected(track: Track, time: float) -> bool:
 
 
 @inner
+def is_doubted(track: Track, time: float) -> bool:
+    """Whether learning should do without its altitude, lest the clocks come to bear it out."""
+    return time - track.height.doubted < _MEMORY_S
+
+
+@inner
 def weigh(track: Track, ranges: Rows[Range], count: int, time: float) -> float:
-    """Add a message's aimed ranges. Returns the error of height if that is proved, or else 0."""
+    """Add a message's aimed ranges. Returns the least error of height if one is proved, else 0."""
     height, altitude = track.height, track.altitude
     if count < 3 or time < altitude.stepped:
         return 0.0
@@ -106,6 +113,8 @@ def weigh(track: Track, ranges: Rows[Range], count: int, time: float) -> float:
     flyable = 0.0 < altitude.alt_m + error_m < rg.HIGHEST_M
     if flyable and abs(error_m) > _WEATHER_M + sigma_m and height.messages[_ALL] > _LEAST_MESSAGES:
         height.suspected = time
+        if abs(error_m) > _SITE_HEIGHTS * _highest_site_m(ranges[:count]):
+            height.doubted = time
     possible = _LEAST_ERROR_M < abs(error_m) < _MOST_ERROR_M
     if not possible or height.messages[_ALL] < _LEAST_MESSAGES:
         height.refuted_s = 0.0
@@ -122,7 +131,18 @@ def weigh(track: Track, ranges: Rows[Range], count: int, time: float) -> float:
     if not _is_seconded(height, ranges, count, error_m) or not clear:
         return 0.0
     height.refuted_s += min(step_s, 2.0)
-    return abs(error_m) if height.refuted_s > _PATIENCE_S else 0.0
+    if height.refuted_s <= _PATIENCE_S:
+        return 0.0
+    return _least_error_m(error_m, sigma_m, altitude.alt_m - _highest_site_m(ranges[:count]))
+
+
+@inner
+def _least_error_m(error_m: float, sigma_m: float, above_sites_m: float) -> float:
+    """A range grows as the square of the height, so a straight line overstates an error upwards."""
+    least_m, above_m = abs(error_m) - 2.0 * sigma_m, max(above_sites_m, 0.0)
+    if error_m > 0.0:
+        least_m = math.sqrt(above_m * (above_m + 2.0 * least_m)) - above_m
+    return max(least_m - _WEATHER_M, _WEATHER_M)
 
 
 @inner

@@ -46,7 +46,7 @@ class Misfit(Row):
     fitted: Int16  # the track's messages that fitted, up to a few
     astray: Int8  # messages still needed, after some that no other place explained
     accord: Int8  # its messages whose ranges all met at one place, less those that did not
-    met: Int8  # credit for those since the last that did not, by how hard it is to meet by chance
+    unfeigned: Int8  # its messages that no three receivers could have feigned, less the others
     sudden: bool
 
 
@@ -70,7 +70,7 @@ _ENOUGH = 4  # messages: more than fit in a one-second glitch
 _ASTRAY = 3  # messages that outweigh one, since bad clocks often agree by chance
 _ALWAYS_MEET = 3  # ranges, however wrong their clocks
 _LEAST_ACCORD = -120  # as an aircraft flies on, wrong ranges can meet by chance for a minute
-_MET = 8
+_UNFEIGNED = 3  # messages, since an honest copy is now and then mistimed too
 _CURVED_M = 10_000.0  # a wider gap may be a place that no straight line finds
 _PATIENCE_S, _LONG_PATIENCE_S = 1.3, 5.0
 _TIME_ERROR_S = 0.2
@@ -167,7 +167,7 @@ def shorten(run: Misfit, ranges: Rows[Range], step_s: float, telling: bool) -> N
 @inner
 def end(run: Misfit) -> None:
     run.since, run.lasted_s, run.messages, run.wide, run.sudden = 0.0, 0.0, 0, 0, False
-    run.astray = run.accord = run.met = 0
+    run.astray = run.accord = run.unfeigned = 0
 
 
 @inner
@@ -178,19 +178,25 @@ def note_place(run: Misfit, explained: bool) -> None:
 
 
 @inner
-def note_accord(run: Misfit, agreeing: int, count: int, gap_m: float) -> None:
+def note_accord(run: Misfit, agreeing: int, count: int) -> None:
     """Add a message, of whose ranges so many meet at one place."""
     if count > _ALWAYS_MEET:
         change = 1 if agreeing == count else -_ASTRAY
         run.accord = min(max(run.accord + change, _LEAST_ACCORD), _ASTRAY)
-        credit = count - _ALWAYS_MEET - 1 + (gap_m > GROSS_M) + 3 * (gap_m > _CURVED_M)
-        run.met = min(run.met + credit, _MET) * (agreeing == count)
 
 
 @inner
-def has_met(run: Misfit) -> bool:
-    """Whether the ranges have met beyond chance. While the gap is small, four nearly always do."""
-    return run.met == _MET
+def note_accusers(run: Misfit, count: int, accusers: int, meeting: int) -> None:
+    """Add a message: its ranges, those against the claim, and those that meet at one place."""
+    if count > _ALWAYS_MEET + 1 and not is_unfeigned(run):
+        beyond = accusers - (count - meeting) > _ALWAYS_MEET
+        run.unfeigned = max(run.unfeigned + (1 if beyond else -1), 0)
+
+
+@inner
+def is_unfeigned(run: Misfit) -> bool:
+    """Whether the claim would be contradicted without any three receivers, who might be forgers."""
+    return run.unfeigned == _UNFEIGNED
 
 
 @inner

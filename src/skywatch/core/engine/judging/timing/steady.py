@@ -38,7 +38,7 @@ _GROWING_CHI2, _HINTED_CHI2 = 2.5, 0.5
 _PARTED_S = 2.0  # the pair that sees it best may not have heard this message
 _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the crowd
 _SMALL_CROWD = 5  # three receivers, whose ranges always meet somewhere, are most of it
-_HALF_FORGED = 6  # receivers, if three of them forge
+_FORGERS = 3
 _IN_ACCORD = 2  # messages
 
 
@@ -97,7 +97,9 @@ def weigh(
     if too_high_m:
         track.misfit_m = too_high_m
         truth.offer(track, claim, place, honest.LEAST_ERROR_M + truth.doubt_m(track, place, place))
-        return Reason.HEIGHT.value
+        accusers = dissent.accusers(ranges, timed, honest.disc_of(track, place)[2])
+        unfeigned = height.has_stepped(track, time) or accusers > _FORGERS + 1  # and one mistimed
+        return Reason.HEIGHT.value if unfeigned else Reason.HEIGHT_SMALL_CROWD.value
     if count < 2:
         return Reason.NONE.value
     doubts.allow_for_heights(ranges, timed)
@@ -124,7 +126,12 @@ def weigh(
         misfit.extend(track.misfit, time, step_s, gap_m, wide_m > 0.0)
         if gap_m > misfit.GROSS_M:
             window.back(track.window, ranges, dissent.backers(ranges, count, disc[2]))
+    in_question = contradicts and not misfit.is_unfeigned(track.misfit)
+    accusers = dissent.accusers(ranges, count, disc[2]) if in_question else 0
     if not contradicts or max(together, track.timing_against) < 1.0:
+        if in_question:
+            meeting = count * rg.fits(sums, honest.FREE_M2)
+            misfit.note_accusers(track.misfit, count, accusers, meeting)
         if dragged:
             truth.locate(track, claim, place, ranges, timed, height_m)
         return dragged
@@ -140,7 +147,8 @@ def weigh(
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)
     located = agreeing >= max(5, count - count // 8)
     misfit.note_place(track.misfit, located or window.is_shifted(track.window))
-    misfit.note_accord(track.misfit, agreeing, count, gap_m)
+    misfit.note_accord(track.misfit, agreeing, count)
+    misfit.note_accusers(track.misfit, count, accusers, agreeing)
     divided = _may_be_divided(track, located)
     if divided and track.misfit.sudden and track.misfit.accord < 0:
         return dragged
@@ -150,10 +158,8 @@ def weigh(
         return Reason.ONE_CLOCK.value
     if doubtful:
         return Reason.DOUBTED_SITE.value
-    backers, others = window.sides(track.window)
-    divided |= _FEW_HEARERS < backers + others <= _HALF_FORGED and not misfit.has_met(track.misfit)
-    divided |= backers + others <= _FEW_HEARERS and height.is_suspected(track, time)
-    return Reason.DIVIDED_CLOCKS.value if divided else Reason.TIMING.value
+    unfeigned = misfit.is_unfeigned(track.misfit) and not divided
+    return Reason.TIMING.value if unfeigned else Reason.DIVIDED_CLOCKS.value
 
 
 @inner
@@ -186,7 +192,8 @@ def _dragged(track: Track, near: honest.Disc, time: float, grounds: int) -> int:
         return Reason.NONE.value
     clocks, to_feign = growth.witnesses(track.growth, time)
     if to_feign > 2:
-        return Reason.GROWTH.value if clocks > _HALF_FORGED else Reason.GROWTH_SMALL_CROWD.value
+        unfeigned = misfit.is_unfeigned(track.misfit)
+        return Reason.GROWTH.value if unfeigned else Reason.GROWTH_SMALL_CROWD.value
     if track.timing_resolution_m < _SURE_M:  # by a crowd, of which few may have kept their seats
         return Reason.NONE.value
     alone = clocks == 2 and track.fingerprint.finding.witnesses <= _FEW_HEARERS

@@ -21,6 +21,7 @@ _FOLLOW_EVERY_S: Final = 3.0
 _ROUTINE_EVERY_S: Final = 10.0
 _LONGEST_WAIT_S: Final = 40.0
 _PATIENCE_S: Final = 15.0  # for a first result, before clocks are acquired without one
+_HELD_S: Final = 1.5  # no clock is acquired until the next call has decided again
 _SURVEYS_A_SECOND: Final = 12
 
 
@@ -87,6 +88,8 @@ class Surveyor:
         for district in self._chosen(tracks, now):
             self._survey(district, window, tracks, now)
         for district in self._districts:
+            if district.starved and not district.cleared and district.first_tried > now:
+                tracks["due"][district.receivers] = now + _HELD_S  # it still awaits its turn
             shifted = district.offset_until > now
             if shifted or (district.starved and district.surveyed > now - corrections.LASTS_S):
                 rows = district.receivers
@@ -147,7 +150,7 @@ class Surveyor:
             district.failures, district.due = 0, now + _FOLLOW_EVERY_S
         elif now < district.first_tried + _PATIENCE_S and not district.cleared:
             if not fit.is_honest_but_for_suspects(traffic):  # which teach nothing
-                tracks["due"][district.receivers] = now + 1.5
+                tracks["due"][district.receivers] = now + _HELD_S
         else:
             district.failures += 1
             district.due = now + min(1.5 ** min(district.failures, 20), _LONGEST_WAIT_S)

@@ -1,0 +1,51 @@
+"""Aircraft that broadcast their true position, and a false altitude."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from tests.core.engine.stage import Stage
+from tests.support import skies as h
+
+
+def too_low_m(t):
+    return np.clip(40 * (t - 100), 0, 6000)
+
+
+@cache
+def sinking():
+    sky = h.Sky(14, 400)
+    sky.add_receivers(4, 40)
+    sky.add_traffic(25, 120)
+    random, victims = sky.random, []
+    for _ in range(12):
+        course = h.wandering(random, *random.uniform(-25, 25, 2), random.uniform(40, 90), 400)
+        alt_m = random.uniform(8e3, 11e3)
+        victims.append(sky.add_flight(course, alt_m=alt_m, alt_error_m=lambda t: -too_low_m(t)))
+    return h.score(sky), victims
+
+
+def test_true_positions_are_inside_their_radius():
+    result, victims = sinking()
+    inside = [
+        h.distance_km(row["sent"].lat, row["sent"].lon, row["true_lat"], row["true_lon"])
+        <= row["true_radius_km"]
+        for row in result.of(*victims)
+        if row["true_lat"] is not None
+    ]
+    assert len(inside) > 500 and np.mean(inside) > 0.95
+
+
+def test_no_alert_overstates_the_error():
+    result, victims = sinking()
+    alerts = result.alerts_of(*victims)
+    assert any("broadcast altitude" in alert["evidence"] for alert in alerts)
+    assert all(1e3 * a["offset_km"] <= too_low_m(a["time"] - result.epoch) for a in alerts)
+
+
+@pytest.mark.xfail(reason="false-altitude-is-clean", strict=True)
+def test_at_most_1_in_20_is_clean_more_finely_than_its_altitude_is_out():
+    """No receiver looks up at it steeply, and the altitude is false from the start."""
+    verdicts = Stage().fly(0, 60, alt_m=7000).run()
+    assert 20 * sum(row["resolution_km"] < 3 for row in h.clean(verdicts)) <= len(verdicts)
