@@ -11,15 +11,18 @@ One file for each: how it showed, its cause, and what was tried.
 - [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forgot who was listening, and who was counted
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
+- [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
+- [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [export-by-todays-region](export-by-todays-region.md): An operator's export had verdicts that it was never sent
-- [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
+- [false-altitude-is-clean](false-altitude-is-clean.md): A false altitude can be clean
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
 - [fast-clock-thins-archive](fast-clock-thins-archive.md): A start with clocks days ahead thins the archive that much early
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
 - [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
+- [flicker-missed](flicker-missed.md): Without counters, a spoof that flickers was seldom alerted
 - [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
@@ -29,8 +32,11 @@ One file for each: how it showed, its cause, and what was tried.
 - [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
 - [import-warps-staggered-captures](import-warps-staggered-captures.md): `import beast` misdated captures that did not start and stop together
 - [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
+- [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
+- [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
+- [near-images-convict](near-images-convict.md): A list of sites that are all a few hundred kilometres out convicts honest aircraft
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
@@ -39,10 +45,12 @@ One file for each: how it showed, its cause, and what was tried.
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for half an hour is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
+- [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
 - [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
+- [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
@@ -130,7 +138,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [drag-off-stays-clean](drag-off-stays-clean.md): Without clocks, a drag-off stayed clean beyond its resolution
 - [dropped-minus-sign](dropped-minus-sign.md): Three neighbouring sites without their minus sign convicted every aircraft that they heard
 - [duct-with-clocks](duct-with-clocks.md): Six clocks convicted an honest aircraft that they heard through a duct
-- [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
 - [ducting-opens-incidents](ducting-opens-incidents.md): Honest aircraft heard through a duct got incidents, though every clock was good
 - [empty-operators-file-revokes](empty-operators-file-revokes.md): An operators' file that listed none revoked every token
 - [ended-gap-unmarkable](ended-gap-unmarkable.md): A gap that had ended could not be marked
@@ -138,7 +145,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [endpoint-with-path-refused](endpoint-with-path-refused.md): A store whose address has a path was refused with "give --endpoint"
 - [enrolled-receiver-lost-after-pause](enrolled-receiver-lost-after-pause.md): An ingest node that was paused dropped the frames of newly enrolled receivers
 - [erased-term-stops-all](erased-term-stops-all.md): One node's erased Raft term stopped the whole cluster
-- [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [escaped-bytes-become-frames](escaped-bytes-become-frames.md): The escaped bytes of an unknown Beast frame became radio frames
 - [event-counts](event-counts.md): An event's count and offset were false
 - [event-export-omits-incidents](event-export-omits-incidents.md): An event's export left out the incidents of an older one that had merged into it
@@ -159,6 +165,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [failed-disk-crashes-serve](failed-disk-crashes-serve.md): A machine that was healed for its failed disk ended its own `serve`
 - [failed-disk-never-healed](failed-disk-never-healed.md): A machine with a failed disk was never healed
 - [faint-aircraft-dates-end](faint-aircraft-dates-end.md): A faint aircraft's next position dated the end of a jam
+- [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
 - [far-bad-fix-convicts](far-bad-fix-convicts.md): One bad fix, far out, opened an incident if it waited in a backlog
 - [far-offset-not-surveyed](far-offset-not-surveyed.md): An offset that throws every claim far from the receivers went unalerted
 - [fast-spoof-never-alerted](fast-spoof-never-alerted.md): A claim that moved at 1,500 m/s was never alerted
@@ -236,7 +243,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [leak-cure-holds-webhooks](leak-cure-holds-webhooks.md): The runbook's cure for a leaked folder left every webhook silent
 - [level-spoof-blamed-on-altitude](level-spoof-blamed-on-altitude.md): A level spoof was confirmed as a false altitude
 - [level-spread-is-nan](level-spread-is-nan.md): A receiver's learned spread of levels was NaN
-- [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [limit-as-text-wrong-cause](limit-as-text-wrong-cause.md): A limit written as text was refused as out of range
 - [limit-change-rewrites-verdicts](limit-change-rewrites-verdicts.md): A change of limit rewrote verdicts
 - [limit-ignored-in-evidence](limit-ignored-in-evidence.md): Evidence and replay ignored the operator's limit
@@ -277,7 +283,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [moved-replica-lets-old-disk-in](moved-replica-lets-old-disk-in.md): A replica that had moved away let an old disk past the gate
 - [namesake-taken-for-segment](namesake-taken-for-segment.md): Another history's folder of the same name was taken for a segment
 - [nats-fixes-refused](nats-fixes-refused.md): nats-server had mended losses that Skywatch's version still had
-- [near-images-convict](near-images-convict.md): A list of sites that are all a few hundred kilometres out convicts honest aircraft
 - [near-swapped-sites-convict](near-swapped-sites-convict.md): Swapped sites that are only a few hundred kilometres out convict honest aircraft
 - [new-engine-misses-jump](new-engine-misses-jump.md): A jump just as a shard changes engine is missed, if no clocks time it
 - [new-engine-repeats-point](new-engine-repeats-point.md): A change of engine repeated a track point
@@ -392,7 +397,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [second-rejoin-leaves-replica-deaf](second-rejoin-leaves-replica-deaf.md): A server that joined its lanes in two steps heard no leader in some
 - [second-remove-hangs](second-remove-hangs.md): A second `machines remove` hung for good
 - [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
-- [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
 - [shared-address-called-wild](shared-address-called-wild.md): Honest aircraft that share an address were convicted of hopping
 - [shared-address-hides-spoof](shared-address-hides-spoof.md): A spoof on an address that two others share was missed
@@ -414,7 +418,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [slow-uplink-misdates-spool](slow-uplink-misdates-spool.md): A spool that drained over a slow uplink was misdated
 - [small-spoof-cleared-and-reopened](small-spoof-cleared-and-reopened.md): A steady 720 m spoof was cleared, and opened again
 - [small-untruths](small-untruths.md): Small false statements in the console
-- [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
 - [spoof-in-spools-unseen](spoof-in-spools-unseen.md): A spoof that came in one spool after another opened no incident
 - [spoof-unseats-sound-sites](spoof-unseats-sound-sites.md): A spoof gets sound sites near their mirror images set aside
 - [spoofed-neighbours-convict-honest](spoofed-neighbours-convict-honest.md): On a thin coast, spoofed aircraft got their honest neighbours incidents

@@ -7,7 +7,11 @@ The bar was the offset of a track that had ended. The finder proposed clearing o
 have reached, but after 90 s it can reach 20 km aside. Now the engine reckons where the aircraft should be: see
 [clearing](../clearing.md). The closing alert also states its resolution.
 
-What no evidence shows remains: an aircraft that was spoofed on entering, or that turned during a spoof which did not
-follow its path, is cleared by verdicts that are fine enough for the old offset.
+That left an aircraft that was spoofed on entering, or that turned during a spoof which did not follow its path. Its course is unknown, so the spoof's end and its shrinking
+look alike. But staying open is safe in both, so we turned the rule round: the fingerprint clears only a claim that has jumped back to within 1 to 3 km of a reckoning.
+
+**Cost.** Without clocks those incidents now close only as `unheard`, and their verdicts stay `insufficient_coverage`. So does one that is open across a change of engine, which carries no reckoning.
+
+**Not taken.** We first asked 3 km of arrival times too. That kept open the incidents of aircraft that declare a poor position, and arrival times measure a remaining offset anyway.
 
 Tests: tests/core/engine/test_clearing.py.

@@ -1,6 +1,6 @@
 # An error of 650 m opened an incident, if the claim was ahead of the aircraft
 
-Found by an independent test of verdicts. All of eight such aircraft were alerted, and at 620 m too.
+Open for drifts. Found by an independent test of verdicts. All of eight such aircraft were alerted, and at 620 m too.
 
 The 680 m was measured from the claim moved 0.3 s forward, and compared with an estimate that has its own error. A steady error is
 estimated anew for minutes, so it needs a margin. The ranges must now rule out the whole disc of 700 m round the claim itself.
@@ -33,4 +33,15 @@ different margins. The last column is of drifts at 20 m/s that stop at 650 m, un
 That wins back half. The rest is the price of the limit itself: where the estimate is 100 m unsure, 650 m and 750 m cannot be told apart, and 4e097ac was quicker by convicting both.
 The limit is thus a matter of odds in its last 50 m.
 
-Tests: tests/core/engine/test_far_places.py.
+## With the test of growth
+
+That [later test](../drag-offs.md) convicted 9 of 192 drifts that stop at about 650 m, among clocks of 50 to 250 ns. Its filters run on after a drift stops.
+
+| tried | convicted | cost in 5 s |
+| --- | --- | --- |
+| Judge the gap as it was 2 s ago | 2 | real drags 63 to 51%, `jamming-drag` 80 to 76%, `coast-14` 71 to 69% |
+| Ask the estimate itself to be over 770 m | 7 | not measured |
+
+Neither cures it, and neither was taken.
+
+Tests: tests/core/engine/test_far_places.py. The last of test_growth.py is expected to fail.

@@ -1,6 +1,6 @@
 # Receivers that forge timestamps can frame an honest aircraft
 
-A tested limit: forgers who outweigh the honest clocks get an [unconfirmed](../confidence.md) incident. Open: three of them can now and then [confirm it](#three-forgers). Found by the `forgers` benchmark, and again in an independent world.
+Open: forgers who outweigh the honest clocks get an [unconfirmed](../confidence.md) incident. Three can [no longer confirm it](#without-any-three). Found by the `forgers` benchmark, and again in an independent world.
 
 We flew 72 victims past one, two and three neighbouring forgers, among 25 receivers over 1,000 km. The forgers timed them 30 km away,
 from the start, suddenly or by a drag.
@@ -66,6 +66,22 @@ Now growth confirms only with seven clocks. Four to six hearers must meet in eig
 | with the track | 11; 1; 0 | 11; 1; 0 |
 
 As many are framed as before. On seeds 1000 and 1001, against 2335af33, true incidents confirmed fell from 97.7 to 96.5% in `everyday`, 92 to 87% in `jamming-drag` and 77 to 67% on `coast-14`.
-Alerts within 30 s moved by at most two points in those, `coast-8`, `altitude` and `jamming`. Untried: never confirming on the arrival times of fewer than five.
+Alerts within 30 s moved by at most two points in those, `coast-8`, `altitude` and `jamming`.
+
+## Without any three
+
+Meeting was the wrong test: three forgers alone need no meeting, and they can meet a fourth range by delaying their copies alike. Now a misfit or a drag confirms only after messages in which
+over three of the ranges that meet must be wrong for the claim to be right. Those beyond three must add up to three, which takes five clocks. A false altitude with no step needs five such ranges.
+
+| of 30 victims, with 0; 1; 2; 3 honest clocks | framed, before and now | confirmed before | now |
+| --- | --- | --- | --- |
+| suddenly | 26; 7; 0; 0 | 0 | 0 |
+| with the track | 26; 29; 19; 1 | 26; 5; 0; 0 | 0 |
+| as a drag | 28; 24; 16; 4 | 20; 3; 0; 0 | 0 |
+
+**Cost.** On seeds 1000 and 1001, true incidents confirmed fell from 96 to 91% in `everyday`, 87 to 58% in `jamming-drag`, and from 35, 66 and 84% to 24, 52 and 68% on the coasts. That was a first, stricter count, in which one vague range agreed with all. A drag often opens unconfirmed.
+Three tests had asked for `confirmed` at the opening, on evidence that forgers could give, and now do not.
+
+As many are framed as before. Three forgers and one honest clock give the bytes of three honest clocks and one feeder that covers for a spoof, so sparing the first would let one feeder hide the second.
 
 Tests: `test_forgers_who_frame_an_aircraft_that_one_honest_receiver_hears_cannot_confirm_it` in tests/core/engine/test_witnesses.py, and tests/core/engine/test_accord.py, whose forgery from the start is expected to fail.

@@ -1,6 +1,6 @@
 # Without clocks, two aircraft at one height on one address can get an incident
 
-A tested limit, and no cure: the incident is [never confirmed](../confidence.md), and its evidence names this cause. The two worlds are a twin that takes over, and a claim that jumps. Found by our own check of the rules for shared addresses.
+Open: the incident is [never confirmed](../confidence.md), and its evidence names this cause. The two worlds are a twin that takes over, and a claim that jumps. Found by our own check of the rules for shared addresses.
 
 Fourteen receivers without counters covered 900 km square, from no model, and every twin flew at the same height as the first. 21 of 1,400 addresses got an
 incident, nearly all as an impossible jump. At different heights none of 700 did, nor with clocks.
@@ -23,3 +23,5 @@ Tests: tests/core/engine/test_broken_tracks.py, where the twin that misses some 
 A twin at another height that takes over on the very beat now gets an incident too. That is a regression, from alerting jumps whose altitude also jumps.
 `test_a_twin_at_another_height_that_takes_over_on_the_very_beat_is_never_confirmed` in tests/core/engine/test_witnesses.py has that world. Without calibrated clocks its
 receptions differ only in the heights from those of `test_without_clocks_a_jump_is_alerted_though_its_altitude_jumps_too`, so one of the two must be answered wrongly. The spoof is far likelier.
+
+Both worlds also have a test of "no incident", which is expected to fail. Nothing has been tried beyond the longer wait above.

@@ -1,6 +1,6 @@
 # A list of sites that are all a few hundred kilometres out convicts honest aircraft
 
-Without clocks it is a tested limit: all sites are wrong, or all claims are, and no such incident is [confirmed](../confidence.md). With clocks it is fixed. Found by an independent test of the [fix for near swapped sites](near-swapped-sites-convict.md).
+Without clocks it is open: all sites are wrong, or all claims are, and no such incident is [confirmed](../confidence.md). With clocks it is fixed. Found by an independent test of the [fix for near swapped sites](near-swapped-sites-convict.md).
 
 **Promise.** Wrong or swapped sites open no incident, and are named.
 
@@ -34,7 +34,7 @@ Similar worlds without clocks gave about the same. With 6 of the 20 sites wrong,
 
 **Its price** was the last three rows. Without clocks the wrong list cannot be told from a spoof towards the image, and we chose to alert. In the last two no site fits most
 claims, so the sites stay in use. With every site 1 km out, or a fifth of them 20 km, all are named. In the last row all 45 spoofs are now alerted, where none was, and so is every honest aircraft. With 25 spoofed, all sites are set aside. Three sites that share only
-four aircraft were named too late in one world of three. Signal levels might show a mirror without clocks, which is untried.
+four aircraft were named too late in one world of three.
 
 **Second fix.** The image need not fit, if it is clearly the least wrong: half of the pairs find it twice as good as both the listed site and a spoof by that shift, and 3 km better.
 A spoof towards the image gives no such majority. Three seeds of each:
@@ -46,4 +46,7 @@ A spoof towards the image gives no such majority. Three seeds of each:
 | swapped, and 45 aircraft spoofed | 0, 0, 0 | all 20 | **none**, until the list is mended |
 | sound sites, under four spoofs towards their images | 0 | none | all |
 
-Tests: tests/core/learning/radios/test_trials.py. The row without clocks must stay unconfirmed.
+**Signal levels** were tried without clocks, by giving such sites the hearings of `radios/loudness.py`. At 4 W, sites within 120 km leaned to their images by 1.3 to 2.1 standard errors, and sites within 30 km by 0.3 to 1.8.
+Sound sites under a spoof leaned that way by up to 1.2, in only 16 worlds. At 1.3 W no hearing was called, since the claims are in reach. A bar in that gap would let a spoof unseat sound sites, so it was not taken.
+
+Tests: tests/core/learning/radios/test_trials.py. The row without clocks must stay unconfirmed, and "no incident" is expected to fail.

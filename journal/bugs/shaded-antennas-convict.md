@@ -1,6 +1,6 @@
 # Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 
-A tested limit, and no cure: the incident is [never confirmed](../confidence.md), and its evidence names this cause. The other world is an aircraft 200 km from its claim, on the side of the loud hearers. Found by an independent test of detection. It is no regression: dc5d1df gave 7 to 17 incidents in three of these worlds.
+Open: the incident is [never confirmed](../confidence.md), and its evidence names this cause. The other world is an aircraft 200 km from its claim, on the side of the loud hearers. Found by an independent test of detection. It is no regression: dc5d1df gave 7 to 17 incidents in three of these worlds.
 
 - **Promise:** only spoofed aircraft have an incident.
 - **Trigger:** 20 receivers with no counters, in a city 120 km wide, all hear their eastern half 12 dB weaker, as under a mountain range. There is no saved model.
@@ -11,5 +11,6 @@ A tested limit, and no cure: the incident is [never confirmed](../confidence.md)
 - **Tried:** a case now fades in two minutes and not four. Twelve fresh worlds had 18 incidents, against 21. In replays, discounting many hearers by the root of their number
   left 1 of 9, but cut alerts in 30 s on spoofs just over 100 km out from 318 to 201. A bar that rises six times as fast left 3, and cost a tenth to a third of those ever alerted. Neither was taken.
 - **Fewer:** the bar now rises faster [where the hearers stand in one city](spoofs-missed.md). A shade over a whole region does as much harm, and has no such help: 55 of 1,600 aircraft were convicted.
+- **Also tried:** sparing an aircraft whose likeliest place leaves many silent who should hear it. Of 640 honest aircraft, a shaded city still had 2 convicted, and a shaded region 6 for 9. A staged spoof of 90 km lost its alert, so it was not taken.
 - **Control:** with no shade, seeds 1 to 3 have no incident.
-- **Test:** tests/core/engine/fingerprint/test_limits.py
+- **Test:** tests/core/engine/fingerprint/test_limits.py, where "no incident" is expected to fail.

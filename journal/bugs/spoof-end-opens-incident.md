@@ -1,6 +1,6 @@
 # The end of an unseen spoof named the false track as true
 
-Cured where clocks can tell the true side. Elsewhere it is a tested limit: the incident is [never confirmed](../confidence.md) by the jump, and takes no side. Known from the project's own simulations. Without clocks a spoof of 20 km cannot be seen, but its end is an impossible
+Cured where clocks can tell the true side. Elsewhere it is open: the incident is [never confirmed](../confidence.md) by the jump, and takes no side. Known from the project's own simulations. Without clocks a spoof of 20 km cannot be seen, but its end is an impossible
 jump. The alert gave the old track as the true position, with a radius of about 1 km, and said that the claim was out.
 
 The start of a spoof gives the same receptions, to within what the fingerprint can see. So the incident must open in
@@ -31,3 +31,5 @@ On seeds 5000 to 5127 it was 24 of 768, all unconfirmed, and up to 20 s after th
 were doubted by 2 km and most of whose clocks had not been vouched for in a minute or more. Their true errors were 0.1 to 1 km, so a bolder judge could have told some of them.
 
 Tests: `test_without_clocks_a_small_jump_is_unconfirmed_and_takes_no_side` in tests/core/engine/test_broken_tracks.py flies both worlds. The three rows are in test_witnesses.py, test_confidence.py and test_jump_and_clock.py.
+
+Seeds 1000 to 1047 now have 14 of 288. That the honest messages after such an end are not `suspect` is expected to fail, in test_broken_tracks.py. The bolder judge has not been tried.

@@ -10,4 +10,7 @@ model has no power below 13 dB down, and a lower one would explain away more spo
 
 A transmitter 8 dB strong was reported convicted once. We tried 180 and saw none.
 
-Test: tests/core/engine/fingerprint/test_evidence.py.
+**A lower power.** It now tries 20 dB down too, at -8 nats. Of 480 aircraft at 10 to 22 dB down, none is convicted, against 5. As many of 240 that enter 200 km out are alerted: 234.
+In those worlds most aircraft are weak, and 3 of the 320 ordinary ones had an incident, against 4. We did not trace them, and count them with [the fingerprint's other false incidents](shaded-antennas-convict.md).
+
+Tests: tests/core/engine/fingerprint/test_evidence.py and test_limits.py.

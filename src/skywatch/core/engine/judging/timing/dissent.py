@@ -4,18 +4,20 @@ Each message has its own few hearers, so receivers that forge or mistime togethe
 the majority of one. A track therefore remembers who was overruled, and ignores them for a while.
 """
 
+import math
 from typing import Annotated
 
 from skywatch.base.jit import inner
 from skywatch.base.rows import Float64, Int32, Row, Rows
 from skywatch.core.engine.judging.timing import ranges as rg
-from skywatch.core.engine.judging.timing.honest import FREE_M2
+from skywatch.core.engine.judging.timing.honest import FREE_M2, Disc
 from skywatch.core.engine.judging.timing.misfit import GROSS_M
 from skywatch.core.engine.judging.timing.ranges import Range
 
 _REMEMBERED = 4
 _IGNORED_S = 30.0
 _CONFIRMING = 3
+_SLACK_SIGMAS = 2.2  # of each of two ranges, which is about three of their difference
 _CONFIRMED_M2 = 1500.0**2  # receivers that stand together agree with any claim
 
 
@@ -46,7 +48,14 @@ def screen(dissent: Dissent, ranges: Rows[Range], count: int, prior_m2: float, t
 @inner
 def backers(ranges: Rows[Range], count: int, radius_m: float) -> int:
     """Move the most ranges that agree on the claim to the front. Returns how many, if 2 or more."""
-    rg.swap(ranges, 0, _most_agreed(ranges, count, radius_m)[0])
+    best, most = 0, 0
+    for index in range(count):
+        agreeing = 0
+        for other in range(count):
+            agreeing += _agree(ranges[index], ranges[other], radius_m)
+        if agreeing > most:
+            best, most = index, agreeing
+    rg.swap(ranges, 0, best)
     found = 1
     for index in range(1, count):
         if _agree(ranges[0], ranges[index], radius_m):
@@ -56,22 +65,31 @@ def backers(ranges: Rows[Range], count: int, radius_m: float) -> int:
 
 
 @inner
-def accusers(ranges: Rows[Range], count: int, radius_m: float) -> int:
-    """The fewest ranges that must be wrong, if the claim is right."""
-    return count - _most_agreed(ranges, count, radius_m)[1]
+def accusers(ranges: Rows[Range], disc: Disc) -> int:
+    """The fewest ranges that must be wrong if the claim is right: the rest share one sending."""
+    east = north = tilt_m = 0.0
+    for entry in ranges:
+        east, north, tilt_m = east + entry.east, north + entry.north, tilt_m + entry.tilt_m
+    mean, most = (east / len(ranges), north / len(ranges), tilt_m / len(ranges)), 0
+    for entry in ranges:
+        sent_m, sharing = _sent_between_m(entry, mean, disc)[0], 0
+        for other in ranges:
+            first_m, last_m = _sent_between_m(other, mean, disc)
+            sharing += first_m <= sent_m <= last_m
+        most = max(most, sharing)
+    return len(ranges) - most
 
 
 @inner
-def _most_agreed(ranges: Rows[Range], count: int, radius_m: float) -> tuple[int, int]:
-    """The range that most agree with on the claim, and how many do, itself included."""
-    best, most = 0, 0
-    for index in range(count):
-        agreeing = 0
-        for other in range(count):
-            agreeing += _agree(ranges[index], ranges[other], radius_m)
-        if agreeing > most:
-            best, most = index, agreeing
-    return best, most
+def _sent_between_m(
+    entry: Range, mean: tuple[float, float, float], disc: Disc
+) -> tuple[float, float]:
+    """When it was sent, if from within the disc. What moves all ranges alike is left out."""
+    east, north, tilt_m = entry.east - mean[0], entry.north - mean[1], entry.tilt_m - mean[2]
+    middle_m = entry.residual_m - east * disc[0] - north * disc[1]
+    slack_m = _SLACK_SIGMAS * math.sqrt(1.0 / entry.weight + tilt_m * tilt_m)
+    slack_m += disc[2] * math.sqrt(east * east + north * north)
+    return middle_m - slack_m, middle_m + slack_m
 
 
 @inner

@@ -46,7 +46,7 @@ class Misfit(Row):
     fitted: Int16  # the track's messages that fitted, up to a few
     astray: Int8  # messages still needed, after some that no other place explained
     accord: Int8  # its messages whose ranges all met at one place, less those that did not
-    unfeigned: Int8  # its messages that no three receivers could have feigned, less the others
+    unfeigned: Int8  # accusers beyond three in each message, less the messages that do not meet
     sudden: bool
 
 
@@ -70,7 +70,7 @@ _ENOUGH = 4  # messages: more than fit in a one-second glitch
 _ASTRAY = 3  # messages that outweigh one, since bad clocks often agree by chance
 _ALWAYS_MEET = 3  # ranges, however wrong their clocks
 _LEAST_ACCORD = -120  # as an aircraft flies on, wrong ranges can meet by chance for a minute
-_UNFEIGNED = 3  # messages, since an honest copy is now and then mistimed too
+_UNFEIGNED = 3  # ranges, since an honest copy is now and then mistimed too
 _CURVED_M = 10_000.0  # a wider gap may be a place that no straight line finds
 _PATIENCE_S, _LONG_PATIENCE_S = 1.3, 5.0
 _TIME_ERROR_S = 0.2
@@ -189,8 +189,9 @@ def note_accord(run: Misfit, agreeing: int, count: int) -> None:
 def note_accusers(run: Misfit, count: int, accusers: int, meeting: int) -> None:
     """Add a message: its ranges, those against the claim, and those that meet at one place."""
     if count > _ALWAYS_MEET + 1 and not is_unfeigned(run):
-        beyond = accusers - (count - meeting) > _ALWAYS_MEET
-        run.unfeigned = max(run.unfeigned + (1 if beyond else -1), 0)
+        spare = accusers - (count - meeting) - _ALWAYS_MEET
+        change = spare if spare > 0 else -int(meeting < count)
+        run.unfeigned = min(max(run.unfeigned + change, 0), _UNFEIGNED)
 
 
 @inner

@@ -97,7 +97,7 @@ def weigh(
     if too_high_m:
         track.misfit_m = too_high_m
         truth.offer(track, claim, place, honest.LEAST_ERROR_M + truth.doubt_m(track, place, place))
-        accusers = dissent.accusers(ranges, timed, honest.disc_of(track, place)[2])
+        accusers = dissent.accusers(ranges[:timed], honest.disc_of(track, place))
         unfeigned = height.has_stepped(track, time) or accusers > _FORGERS + 1  # and one mistimed
         return Reason.HEIGHT.value if unfeigned else Reason.HEIGHT_SMALL_CROWD.value
     if count < 2:
@@ -127,7 +127,7 @@ def weigh(
         if gap_m > misfit.GROSS_M:
             window.back(track.window, ranges, dissent.backers(ranges, count, disc[2]))
     in_question = contradicts and not misfit.is_unfeigned(track.misfit)
-    accusers = dissent.accusers(ranges, count, disc[2]) if in_question else 0
+    accusers = dissent.accusers(ranges[:count], disc) if in_question else 0
     if not contradicts or max(together, track.timing_against) < 1.0:
         if in_question:
             meeting = count * rg.fits(sums, honest.FREE_M2)
