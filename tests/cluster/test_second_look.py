@@ -56,7 +56,9 @@ def test_spoofs_that_a_paused_node_held_are_alerted_once_and_replay(tmp_path):
         asyncio.run(run.play(disturb))
         spoofed = sorted(f"{episode.aircraft:06x}" for episode in simulation.episodes)
         assert sorted(alert["aircraft"] for alert in opened()) == spoofed
-        assert {alert["confidence"] for alert in opened()} == {"confirmed"}
+        # The look sees no jump of 80d6a3, and too few ranges against it to rule out forgers.
+        doubts = {a["aircraft"]: a["evidence"] for a in opened() if a["confidence"] != "confirmed"}
+        assert list(doubts) == ["80d6a3"] and "each of a few receivers" in doubts["80d6a3"]
         replayed = cluster.run("replay", *(alert["verdict_id"] for alert in opened()))
         assert len(replayed.stdout.splitlines()) == replayed.stderr.count("finds it again") == 4
         assert "came out differently" not in cluster.log_text()
