@@ -1,6 +1,6 @@
 # In a thin network whose sites are kilometres out, the survey was late or too sure
 
-Fixed. Found on fresh seeds after the [survey of sites](../site-survey.md) was built. Every site was 1 km out each way, one sigma, and every aircraft was honest.
+Open for a site under one-sided traffic. Found on fresh seeds after the [survey of sites](../site-survey.md) was built. Every site was 1 km out each way, one sigma, and every aircraft was honest.
 Three towns of five receivers, and a chain of ten, had 7 false incidents in 64 flight-hours.
 
 **Causes.** We had blamed the 300 m allowed to an unsurveyed site. Tracing the worlds found two deeper ones.
@@ -31,6 +31,6 @@ We also skipped the test for a shared offset where most sites had been searched 
 
 That is about 235 flight-hours. The fault is rarer than the first count suggested, so the incidents alone prove little, and the last column is the better evidence.
 
-A third case had one site 2 km out, one-sided traffic and low flights close by. The survey left it there, and lowered its sigma to 240 m. That was seen once, and was not traced.
+A third case had one site 2 km out, one-sided traffic and low flights close by. The survey left it there, and lowered its sigma to 240 m. In 48 such scenes, 4 convict the low flight, unconfirmed. All have the site listed 2 km further from the traffic than it is. No cure has been tried, and one is an expected failure in test_shared_errors.py.
 
 Test: `test_thin_networks_whose_every_site_is_over_a_kilometre_out_open_no_incident` in tests/core/engine/test_shared_errors.py.
