@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skywatch.core.engine.engine import Engine
+from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.floors import FLOOR
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import TICK_S, empty_batch, joined
@@ -60,6 +61,7 @@ class Mixture(NamedTuple):
     claims: str
     cut: bool  # one node's log is out of reach for a while
     failover: bool  # of the calibrator and of the scorer
+    step_share: float = 0.0  # of the counters, which step back at once and alike
 
 
 def draw(seed):
@@ -78,6 +80,7 @@ def draw(seed):
         claims=one_of("moving", "moving", "frozen", "looping"),
         cut=one_of(False, False, True),
         failover=one_of(False, True),
+        step_share=one_of(*[0.0] * 8, 0.5, 1.0),
     )
 
 
@@ -93,10 +96,24 @@ def world_of(mixture):
     if mixture.claims == "looping":
         honest = world.messages["body"].copy()
         repeating(world, looping).messages["error_m"][world.messages["body"] != honest] = np.inf
+    if mixture.step_share:
+        step_together(world.frames, mixture)
     every = {"missing": 1, "some missing": 3}.get(mixture.clocks)
     if every:
         world.frames["clock"][world.frames["receiver"] % every == 0] = 0
     return world
+
+
+def step_together(frames, mixture):
+    """Of the 12 MHz counters, that is. A Radarcape's stamps run far faster."""
+    random = np.random.default_rng([mixture.seed, 43])
+    at, counts = START + random.uniform(20, 70), int(random.uniform(1, 6) * COUNTS_PER_S)
+    for receiver in np.flatnonzero(random.random(SKY.receivers) < mixture.step_share):
+        after = (frames["receiver"] == receiver) & (frames["server_time"] > at)
+        after &= frames["clock"] > counts
+        clocks, times = frames["clock"][after], frames["server_time"][after]
+        if after.any() and clocks[-1] - clocks[0] < 2 * COUNTS_PER_S * (times[-1] - times[0]):
+            frames["clock"][after] -= counts
 
 
 def lines(world, mixture):

@@ -8,18 +8,24 @@ EXACT = "short", "twice", "spare repeat", "order", "after_seq", "false alert"
 BATCHING = Mixture(103, "none", 0.3, 20.0, 0.5, "some missing", "frozen", False, False)
 
 
+def unstepped(seed):
+    return draw(seed)._replace(step_share=0.0)
+
+
 def still(bug, seed, promise):
     mark = pytest.mark.xfail(reason=bug, strict=True, raises=AssertionError)
-    return pytest.param(draw(seed), [promise], marks=mark, id=bug)
+    return pytest.param(unstepped(seed), [promise], marks=mark, id=bug)
 
 
 @pytest.mark.parametrize(
     ("mixture", "promises"),
     [
-        pytest.param(draw(24), EXACT, id="swinging and redialling"),
-        pytest.param(draw(11), ["short", "order"], id="loops heard late"),
-        pytest.param(draw(38), EXACT, id="never prompt"),
-        pytest.param(draw(209), ["twice", "spare repeat", "misdated"], id="loops and a failover"),
+        pytest.param(unstepped(24), EXACT, id="swinging and redialling"),
+        pytest.param(unstepped(11), ["short", "order"], id="loops heard late"),
+        pytest.param(unstepped(38), EXACT, id="never prompt"),
+        pytest.param(
+            unstepped(209), ["twice", "spare repeat", "misdated"], id="loops and a failover"
+        ),
         pytest.param(BATCHING, ["outvoted"], id="some have no counter"),
         still("clock-step-second-seq", 12, "spare repeat"),
         still("slow-feed-second-seq", 209, "order"),

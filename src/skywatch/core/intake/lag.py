@@ -29,6 +29,9 @@ from skywatch.core.intake.clock import COUNTS_PER_S, could_be_gps, gps_seconds
 LIVE_S: Final = 2.5
 """The most lag that batching and the network explain. More than this is a backlog."""
 
+PAUSE_SHOWN_S: Final = 5.0
+"""A floor rises sooner than this only if the clock went back."""
+
 NO_EPOCH: Final = -1
 
 _OLDEST_STRAY_S = 30.0  # a frame out of order by more than this is from another clock
@@ -37,7 +40,7 @@ _JUMP_BACK_S = 0.3
 _TOUCHING_S = queues.PROMPT_S
 _UNTOUCHED_FRAMES = 24  # by chance, all of fewer may have waited for their flushes
 _STEP_SHOWN_S = 0.5  # after the clock was seen to go back
-_QUEUE_LASTS_S, _LONG_PAUSE_S = 20.0, 5.0
+_QUEUE_LASTS_S = 20.0
 _LONGEST_RUN_S = 30.0  # one that has not become the floor has left its own, and begins anew
 _LONGEST_STEP, _NOT_GPS_S = 1 << 36, 60.0  # a longer step is a wild reading
 _DAY_S = 86_400.0
@@ -233,7 +236,7 @@ def _run_is_floor(track: Record, offset: float, time: float) -> bool:
     if queues.has_queue(track.queue, time):
         return False
     level = offset - track.run_floor < _JUMP_BACK_S  # else a queue is still growing
-    return bool(level and lasted >= (_QUEUE_LASTS_S if rise <= LIVE_S else _LONG_PAUSE_S))
+    return bool(level and lasted >= (_QUEUE_LASTS_S if rise <= LIVE_S else PAUSE_SHOWN_S))
 
 
 @inner

@@ -75,6 +75,7 @@ class Calibrator:
         screen_tallies(training.tallies, model.zones, model.sites.places)
         self._radios.unlearn(self._company.screen(training.tallies, model.sites.places))
         if "clocks" in self.parts:
+            self._clocks.note_steps(model.radios)
             self._clocks.observe(training)
         if "radios" in self.parts:
             self._radios.observe(training, spans, model)

@@ -65,7 +65,7 @@ RADIO = np.dtype(
         ("zero_ends", "f8"),
         ("floor", "f8"),  # of the path that `delay_s` is for (paths.py); NaN with no counter
         ("connection", "i4"),  # of that path
-        ("queued", "i4"),  # 1 while its feed is so far behind that its zero dates all its copies
+        ("queued", "i4"),  # seconds that its feed is behind, while its zero dates all its copies
         ("delay_s", "f4"),  # usual `server_time - lag_s` of its copies, less the time of sending
         ("delay_spread_s", "f4"),  # one sigma of that; infinite until it is learned
         ("gain_db", "f4"),  # dBFS of an average transponder 100 km away; NaN until it is learned

@@ -17,18 +17,19 @@ ZEROS = T0 - 1000.0 - 7 * np.arange(FEEDS)
 
 
 class Crowd:
-    """Each receiver hears every message."""
+    """Each receiver hears every message, but those `apart` hear other aircraft."""
 
     def __init__(self):
         self.radios, self.now = unknown_radios(FEEDS), T0
         self.zeros, self.coming = Zeros(self.radios), np.zeros(0, RECEPTION)
 
-    def hears(self, seconds, late_s=0.0, zeros=ZEROS, aircraft=3, clocked=True, lag_s=0.0):
+    def hears(self, seconds, late_s=0.0, zeros=ZEROS, aircraft=3, clocked=True, lag_s=0, apart=()):
         for _ in range(seconds):
             self.now += 1
             for number in range(2 * aircraft):
                 sent, rows = self.now - 1 + number / aircraft / 2, np.zeros(FEEDS, RECEPTION)
                 rows["head"], rows["body"] = 0x8D400001 + number % aircraft, round(10 * sent)
+                rows["head"][list(apart)] += 0x300
                 rows["receiver"], rows["server_time"] = range(FEEDS), sent + 0.03 + late_s
                 rows["clock"] = (sent - zeros) * COUNTS_PER_S * clocked
                 rows["flags"], rows["lag_s"] = CLOCKED * clocked, lag_s
@@ -50,7 +51,7 @@ def only(feeds, seconds):
 
 def test_feeds_that_were_never_prompt_are_dated_by_those_that_are():
     crowd = Crowd().hears(25, only([0, 1, 2, 3, 4], 20))
-    assert crowd.has(ZEROS) and crowd.radios["queued"].tolist() == [1] * 5 + [0] * 3
+    assert crowd.has(ZEROS) and crowd.radios["queued"].tolist() == [21] * 5 + [0] * 3
 
 
 def test_zeros_outlast_a_queue_of_every_feed_and_a_failover():
@@ -81,9 +82,24 @@ def test_counters_that_step_back_alike_get_new_zeros_and_move_no_other(feeds):
     assert Crowd().hears(10).hears(30, zeros=stepped).has(stepped)
 
 
-@pytest.mark.xfail(reason="stepped-counters-misdate-everyone", strict=True, raises=AssertionError)
-def test_counters_that_all_step_back_alike_get_new_zeros():
-    assert Crowd().hears(10).hears(30, zeros=ZEROS + 2).has(ZEROS + 2)
+@pytest.mark.parametrize("step_s", [0.6, 2, 4])
+@pytest.mark.parametrize("unseen", [[], [0, 1, 2, 3, 4]], ids=["by intake", "by some"])
+def test_counters_that_all_step_back_alike_get_new_zeros(step_s, unseen):
+    crowd = Crowd().hears(10).hears(3, zeros=ZEROS + step_s, lag_s=only(unseen, step_s))
+    assert crowd.has(ZEROS + step_s)
+
+
+def test_two_slow_feeds_that_part_from_the_crowd_keep_their_zeros():
+    late_s, stepped = only([0, 1], 6), ZEROS + only([0], 40) + only([1], 90)
+    crowd = Crowd().hears(10, late_s).hears(12, late_s, stepped)
+    assert crowd.has(stepped)
+    crowd.zeros = Zeros(crowd.radios)
+    assert crowd.hears(20, late_s, stepped, apart=[0, 1]).has(stepped)
+
+
+def test_slow_feeds_that_restart_are_not_taken_for_prompt_on_each_others_word():
+    crowd, restarted = Crowd().hears(10, only([0, 1], 6)), ZEROS + only([0], 40) + only([1], 90)
+    assert not crowd.hears(10, only([0, 1], 6), restarted, apart=[0, 1]).radios["zero"][:2].any()
 
 
 def test_one_aircraft_ties_nothing():

@@ -55,8 +55,8 @@ class Feed(Row):
     behind_s: Float32
     share: Float32
     first_row: Int32
+    queued: Int32
     set_aside: bool
-    queued: bool
     footing: UInt8
 
 
@@ -77,7 +77,7 @@ def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, first_rows: Array) ->
         feed.delay_s, feed.behind_s = radio.delay_s, radio.behind_s
         feed.floor, feed.connection = radio.floor, radio.connection
         feed.spread_s = spread_s if spread_s < np.inf else UNKNOWN_SPREAD_S
-        feed.zero, feed.queued = radio.zero, radio.queued != 0
+        feed.zero, feed.queued = radio.zero, radio.queued
         feed.zero_since, feed.zero_ends = radio.zero_since, int(radio.zero_ends)
         feed.footing = Footing.STEADY.value if spread_s < np.inf else Footing.UNLEARNED.value
         if radio.behind_s:

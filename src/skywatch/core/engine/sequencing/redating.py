@@ -30,6 +30,7 @@ from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY
 from skywatch.core.intake.repeats import SAME_S
 
 _MOST_HIDDEN_S: Final = 600.0  # a counter that says more has restarted
+_GROWTH_S: Final = 2.5  # of a queue since the model measured it, or on a slower connection
 _WAIT_STEP_S: Final = 0.125
 
 
@@ -43,8 +44,9 @@ def redate(reception: Record, feed: Record) -> None:
     hidden_s = lag_s - reception.lag_s * (not undated)
     if math.isnan(lag_s) or not (feed.queued or (hidden_s > LIVE_S and not undated)):
         return
-    if lag_s > -SAME_S and hidden_s < _MOST_HIDDEN_S:
-        reception.lag_s = max(lag_s, 0.0) if hidden_s > -SAME_S else reception.lag_s
+    # Intake hides only a delay that it has given up on, or that was there at a redial.
+    if lag_s > -SAME_S and hidden_s < (feed.queued + _GROWTH_S if feed.queued else _MOST_HIDDEN_S):
+        reception.lag_s = max(lag_s, 0.0)
         reception.flags = flags | BACKLOG * (lag_s > LIVE_S)
     elif feed.queued:  # a new run, which may be as far behind
         reception.lag_s = 0.0

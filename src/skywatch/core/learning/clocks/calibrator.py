@@ -14,11 +14,12 @@ from skywatch.core.learning.clocks.health import age, report
 from skywatch.core.learning.clocks.offsets import Surveyor
 from skywatch.core.learning.clocks.sites import SiteSurveyor
 from skywatch.core.learning.clocks.ties import TieHistory
-from skywatch.core.learning.clocks.tracks import TRACK, keep_sites, new_tracks
+from skywatch.core.learning.clocks.tracks import TRACK, keep_sites, lose_stepped, new_tracks
 from skywatch.core.learning.clocks.watch import watch
 from skywatch.core.learning.clocks.window import DISORDER_S, capacity, empty_window, store
 from skywatch.core.learning.rounding import round_clocks
 from skywatch.core.model.clocks import CLOCK
+from skywatch.core.model.radios import unknown_radios
 from skywatch.core.model.sites import Sites
 
 _REBASE_EVERY_S: Final = 86_400.0
@@ -43,6 +44,7 @@ class ClockCalibrator:
         self._tracks: Array = np.zeros(0, TRACK)
         self._published: float | None = None
         self._clocks = earlier  # as last published
+        self._radios = unknown_radios(0)
         self._unrebased_s = 0.0
         self._split_at = self._forget_at = -np.inf
         self._oldest = self._newest = 0.0  # when the samples in use were sent
@@ -72,6 +74,10 @@ class ClockCalibrator:
         if capacity(len(self._tracks)) > len(self._window.copies):
             self._open_window(len(self._tracks))
 
+    def note_steps(self, radios: Array) -> None:
+        """Counters that step alike still nearly agree, so `watch` would be slow to see it."""
+        self._radios = radios
+
     def observe(self, training: Training) -> None:
         for samples, prompt in (training.prompt, True), (training.settled, False):
             self._reach(float(samples.messages["time"].max(initial=self._newest)))
@@ -82,6 +88,7 @@ class ClockCalibrator:
         elapsed_s = 0.0 if self._published is None else max(now - self._published, 0.0)
         self._published = now
         self._rebase(elapsed_s)
+        lose_stepped(self._tracks, self._radios, now)
         self._surveyor.survey(self._window, self._tracks, now)
         if now >= self._forget_at:
             vantage.forget_older(self._tracks["vantage"])

@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.geo import EQUATOR_RADIUS_M, LIGHT_M_S
-from skywatch.base.jit import Array, Record, inner
+from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.learning.clocks.ties import TIES
 from skywatch.core.learning.clocks.vantage import VANTAGE
 from skywatch.core.model.clocks import SITE_FIELDS, Proof, first_share
@@ -33,6 +33,7 @@ MOVED, MOVING = 0.15, 1.5
 FRESH_S: Final = 10.0
 _IN_FEET: Final = 0.25  # of a listed height, one sigma. If it was typed in feet, 70% is error.
 _LONGEST_WAIT_S: Final = 24.0
+_NEWS_S: Final = 6.0  # in which a step gets into the model
 
 TRACK = np.dtype(
     [
@@ -230,3 +231,13 @@ def lose(track: Record, time: float) -> None:
     track.island, track.since = 0, time
     track.due = time + min(2.0 * 2.0**track.faults, _LONGEST_WAIT_S)
     track.faults += 1.0
+
+
+@kernel
+def lose_stepped(tracks: Array, radios: Array, now: float) -> None:
+    """Give up the lines of counters that have just begun a new run."""
+    for row, radio in enumerate(radios[: len(tracks)]):
+        track = tracks[row]
+        if track.island and max(now - _NEWS_S, track.since + _NEWS_S) < radio.zero_since:
+            track.published_island = 0
+            lose(track, radio.zero_since)

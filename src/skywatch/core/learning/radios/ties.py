@@ -5,11 +5,12 @@ that the engine gave enters here, so a wrong one cannot vouch for itself.
 
 - A pair is *tied* by three messages in a row that agree, of two aircraft.
 - An aircraft that repeats its bytes makes and breaks no tie: two receivers may hear different laps.
-- A counter is *upset* when two aircraft in a row break its ties. That voids all that it said
-  before.
+- A counter is *upset* when two aircraft in a row break its ties by one amount, or when its own
+  stream shows that it went back. That voids all that it said before.
 - Counters that step alike keep their ties to each other. So a counter is also upset when it breaks
   one tie, if it has moved against its own arrivals and the other has not. A queue moves arrivals
-  too, so this is not asked of feeds that have one.
+  too, so this is not asked of feeds that have one. And it is upset if it has moved so, and still
+  agrees with one that has stepped.
 - The first of two tied copies to arrive bounds both zeros. Any other may be of an earlier lap.
 """
 
@@ -22,7 +23,7 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine.sequencing.records import bit_of
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.frames import hash_of
-from skywatch.core.intake.lag import LIVE_S
+from skywatch.core.intake.lag import LIVE_S, PAUSE_SHOWN_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.learning.radios import behind
@@ -32,8 +33,10 @@ ENOUGH: Final = 3
 """Messages that tie a pair."""
 
 _AGREED_S: Final = 0.004
+_SAME_STEP_S: Final = 0.02
 _APART_RATE: Final = 300e-6  # at which two crystals can part
 _REMEMBERED_S: Final = 600.0
+_QUIET_S: Final = 60.0  # for which a quiet feed may share no message
 _TAKES_OVER_S: Final = 0.7
 _JITTER_S: Final = 0.3  # of a steady feed's arrivals
 
@@ -67,6 +70,7 @@ _PAIR: Final = np.dtype(
         ("apart_s", "f8"),  # the zero of `two`, less that of `one`
         ("seen_one", "f8"),  # when their copies of the last message that agreed came
         ("seen_two", "f8"),
+        ("since", "f8"),  # when the first came
         ("one", "i4"),
         ("two", "i4"),
         ("agreed", "i2"),
@@ -79,11 +83,15 @@ COUNTER: Final = np.dtype(
     [
         ("upset_at", "f8"),  # server time of the copy that showed a new run; 0 if none has
         ("missed_at", "f8"),  # of the first copy that broke a tie since one held; or 0
+        ("missed_s", "f8"),  # by which its zero then seemed to have risen
+        ("stepped_at", "f8"),  # the last `upset_at` that its own arrivals showed
+        ("step_s", "f8"),  # by which they then moved
         ("bound", "f8"),  # its zero is no later, by the arrivals of two aircraft's messages
         ("lowest", "f8"),  # the same by one, which is `lowest_by`
         ("fresh", "f8"),  # the same by recent arrivals alone
         ("seen", "f8"),  # its leading connection's last copy
         ("reading_s", "f8"),
+        ("prompt", _ANCHOR),  # the last with next to no lag, which shows intake's floor
         ("proven", _ANCHOR),  # the last that bore out a tie, which shows the receiver's path
         ("late", behind.LATENESS),
         ("leading", "i4"),
@@ -122,6 +130,11 @@ def holds(pair: Record, counters: Array) -> bool:
     one, two = counters[pair.one], counters[pair.two]
     current = pair.seen_one >= one.upset_at and pair.seen_two >= two.upset_at
     return bool(pair.agreed >= ENOUGH and current)
+
+
+@inner
+def has_zero(radio: Record, counter: Record) -> bool:
+    return bool(radio.zero != 0.0 and radio.zero_since >= counter.upset_at)
 
 
 @kernel
@@ -168,7 +181,7 @@ def _time(
         return
     message.hearers |= bit
     sent, untied = copy.server_time - copy.lag_s, message.untied
-    zeroed = radio.zero != 0.0 and radio.zero_since >= counters[copy.receiver].upset_at
+    zeroed = has_zero(radio, counters[copy.receiver])
     sure = zeroed and (tied or radio.queued) and radio.zero + reading_s < copy.server_time
     if sure:
         sent = radio.zero + reading_s
@@ -215,14 +228,30 @@ def _outlived(counter: Record, copy: Record, reading_s: float) -> bool:
 
 
 @inner
+def _was_lifted(counter: Record, copy: Record, reading_s: float) -> bool:
+    """Whether intake, which sees every frame, must have seen it go back between two samples."""
+    prompt, floor = counter.prompt, copy.server_time - copy.lag_s - reading_s
+    soon = copy.server_time < prompt.seen + PAUSE_SHOWN_S or reading_s < prompt.reading_s
+    rise_s = floor - (prompt.seen - prompt.lag_s - prompt.reading_s)
+    return bool(
+        prompt.held and prompt.connection == copy.connection and soon and rise_s > _JITTER_S
+    )
+
+
+@inner
 def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
     """A slower connection would tell of a step a second time, and of the run before it."""
     own = copy.connection == counter.leading and copy.server_time >= counter.seen
     ahead = reading_s > counter.reading_s and copy.server_time >= counter.seen
     if not (own or ahead or copy.server_time > counter.seen + LIVE_S):
         return False
-    if (own and reading_s < counter.reading_s - LIVE_S) or _outlived(counter, copy, reading_s):
+    went_back = own and reading_s < counter.reading_s - LIVE_S
+    if went_back or _was_lifted(counter, copy, reading_s):
+        _note_step(counter, copy.server_time, reading_s)
+    elif _outlived(counter, copy, reading_s):
         _upset(counter, copy.server_time)
+    if copy.lag_s < _JITTER_S:
+        _hold(counter.prompt, copy, reading_s)
     counter.leading, counter.seen, counter.reading_s = copy.connection, copy.server_time, reading_s
     return True
 
@@ -239,13 +268,13 @@ def _share(
 ) -> bool:
     """Returns whether it bore out a tie."""
     counter, aircraft = counters[copy.receiver], copy.head & 0xFFFFFF
-    agreed = broken = 0
+    agreed, broken, missed_s = 0, 0, 0.0
     for place in range(2):
         anchor = message.latest if place else message.first
         other = counters[anchor.receiver]
         if not anchor.held or anchor.receiver == copy.receiver or anchor.seen < other.upset_at:
             continue
-        sign = _compare(pairs, counters, anchor, copy, reading_s, once)
+        sign, rise_s = _compare(pairs, counters, anchor, copy, reading_s, once)
         queued = radios[copy.receiver].queued or radios[anchor.receiver].queued
         if sign < 0 and not queued and _upset_by_arrivals(anchor, copy, reading_s, counters):
             continue
@@ -257,16 +286,18 @@ def _share(
                 other.missed_at = 0.0
             if _shows_path(other, anchor.connection, anchor.seen):
                 other.proven = anchor
-        agreed, broken = agreed + (sign > 0), broken | (sign < 0) << place
+            agreed += 1
+        elif sign < 0:
+            broken, missed_s = broken | 1 << place, rise_s
     if broken in (1, 2):  # if both are, this copy is to blame
         anchor = message.latest if broken == 2 else message.first
-        _miss(counters[anchor.receiver], anchor.seen, aircraft)
+        _miss(counters[anchor.receiver], anchor.seen, aircraft, -missed_s)
     if agreed:
         counter.missed_at = 0.0
         if _shows_path(counter, copy.connection, copy.server_time):
             _hold(counter.proven, copy, reading_s)
     elif broken:
-        _miss(counter, copy.server_time, aircraft)
+        _miss(counter, copy.server_time, aircraft, missed_s)
     return agreed > 0
 
 
@@ -281,17 +312,20 @@ def _upset_by_arrivals(anchor: Record, copy: Record, reading_s: float, counters:
     if min(moved_s, other_s) > _JITTER_S or not 2 * _JITTER_S < max(moved_s, other_s) < math.inf:
         return False
     if moved_s > other_s:
-        _upset(counter, copy.server_time)
+        _note_step(counter, copy.server_time, reading_s)
     else:
-        _upset(other, anchor.seen)
+        _note_step(other, anchor.seen, anchor.reading_s)
     return True
 
 
 @inner
 def _compare(
     pairs: Array, counters: Array, anchor: Record, copy: Record, reading_s: float, once: bool
-) -> int:
-    """1 if the two copies bear out a tie, -1 if they break one, and otherwise 0."""
+) -> tuple[int, float]:
+    """1 if the two copies bear out a tie, -1 if they break one, and otherwise 0.
+
+    If they break one, also how far the copy's zero has risen against the anchor's.
+    """
     one, two, apart_s = anchor.receiver, copy.receiver, anchor.reading_s - reading_s
     seen_one, seen_two = anchor.seen, copy.server_time
     if one > two:
@@ -302,17 +336,36 @@ def _compare(
     elapsed_s = max(abs(seen_one - pair.seen_one), abs(seen_two - pair.seen_two))
     agrees = known and abs(apart_s - pair.apart_s) < _AGREED_S + _APART_RATE * elapsed_s
     if not once and not (agrees and pair.agreed >= ENOUGH):
-        return 0
+        return 0, 0.0
     if agrees:
+        if pair.agreed >= ENOUGH:
+            _share_step(pair, counters, anchor, copy, reading_s)
         if pair.agreed < ENOUGH - 1 or (pair.agreed < ENOUGH and aircraft != pair.aircraft):
             pair.agreed += 1
     elif held and pair.broken < ENOUGH:
         pair.broken += 1
-        return -1
+        return -1, (apart_s - pair.apart_s) * (1.0 if two == copy.receiver else -1.0)
     else:
         pair.one, pair.two, pair.agreed, pair.aircraft = one, two, 1, aircraft
+        pair.since = copy.server_time
     pair.apart_s, pair.seen_one, pair.seen_two, pair.broken = apart_s, seen_one, seen_two, 0
-    return int(pair.agreed >= ENOUGH)
+    return int(pair.agreed >= ENOUGH), 0.0
+
+
+@inner
+def _share_step(
+    pair: Record, counters: Array, anchor: Record, copy: Record, reading_s: float
+) -> None:
+    """They still agree, so if one went back then both did. A quiet stream may not show it."""
+    for row, other, seen, read_s in (
+        (copy.receiver, anchor.receiver, copy.server_time, reading_s),
+        (anchor.receiver, copy.receiver, anchor.seen, anchor.reading_s),
+    ):
+        counter, at, step_s = counters[row], counters[other].stepped_at, counters[other].step_s
+        across = max(pair.since, counter.upset_at) < at - PAUSE_SHOWN_S and seen < at + _QUIET_S
+        rise_s = seen - read_s - counter.fresh
+        if across and rise_s > _JITTER_S and abs(rise_s - step_s) < _JITTER_S:
+            _note_step(counter, seen, read_s)
 
 
 @inner
@@ -325,14 +378,21 @@ def _bound(counter: Record, zero: float, aircraft: int) -> None:
 
 
 @inner
-def _miss(counter: Record, seen: float, aircraft: int) -> None:
-    if not counter.missed_at:
-        counter.missed_at, counter.missed_by = seen, aircraft
+def _miss(counter: Record, seen: float, aircraft: int, rise_s: float) -> None:
+    """Two loops that are not yet known as such break ties too, but each by its own lap."""
+    if not counter.missed_at or abs(rise_s - counter.missed_s) > _SAME_STEP_S:
+        counter.missed_at, counter.missed_by, counter.missed_s = seen, aircraft, rise_s
     elif aircraft != counter.missed_by:
         _upset(counter, max(counter.missed_at, seen))
 
 
 @inner
+def _note_step(counter: Record, seen: float, reading_s: float) -> None:
+    counter.stepped_at, counter.step_s = seen, seen - reading_s - counter.fresh
+    _upset(counter, seen)
+
+
+@inner
 def _upset(counter: Record, seen: float) -> None:
-    counter.upset_at, counter.missed_at = seen, 0.0
+    counter.upset_at, counter.missed_at, counter.prompt.held = seen, 0.0, False
     counter.bound = counter.lowest = counter.fresh = math.inf

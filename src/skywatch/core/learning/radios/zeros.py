@@ -3,7 +3,8 @@
 Ties give the differences between zeros, and so join counters into groups. Arrivals give each
 group's level: the earliest on which several members' bounds agree. A bound comes only from a real
 arrival, never from another zero, so a false tie does no harm once it is broken. And no redial, move
-or queue loses one.
+or queue loses one. But slow feeds' arrivals say little, so a group of those alone gets no first
+zeros. Nor does a splinter of a group get later ones than the whole had.
 
 Only this lets a level rise faster than crystals drift: a whole group has stood just as far behind
 for minutes. That is likelier a leap of the server's clock than a queue.
@@ -27,6 +28,7 @@ _PAIRED_S: Final = 60.0  # after a pair's last message
 _SAME_S: Final = 0.05  # a tie that is this near to what is known only refines it
 _NEAR_S: Final = 0.3  # bounds that agree
 _FEWEST_BOUNDS, _ONE_MORE_IN = 3, 32  # so that a few forgers cannot make a large group late
+_INHERITED_BACKERS: Final = 16
 _FRESH_RISE: Final = 0.02
 _STANDS_S: Final = 120.0
 _KEPT_S, _STEP_S = 300, 64
@@ -43,6 +45,8 @@ _ZERO: Final = np.dtype(
         ("pulls", "i4"),
         ("root", "i4"),
         ("size", "i8"),
+        ("backers", "i8"),  # the largest group that it has been in, on this run
+        ("grounded", "?"),  # of a root: some member has a zero, or is not known to be slow
         ("tied", "?"),  # in this round
     ],
     align=True,
@@ -61,6 +65,7 @@ class Zeros:
         counters, zeros = ties.new_counters(len(radios)), np.zeros(len(radios), _ZERO)
         zeros["zero"] = radios["zero"] + FASTEST_S * (radios["zero"] != 0.0)
         counters["bound"] = counters["lowest"] = np.where(radios["zero"], zeros["zero"], np.inf)
+        zeros["backers"] = min(np.count_nonzero(radios["zero"]), _INHERITED_BACKERS)
         counters["upset_at"] = radios["zero_since"]
         self._counters = np.append(self._counters, counters)
         self._zeros = np.append(self._zeros, zeros)
@@ -124,7 +129,12 @@ def _join(pairs: Array, counters: Array, zeros: Array, radios: Array, now: float
                 _unite(zeros, pair.one, pair.two, pair, pair.apart_s)
     for row, zero in enumerate(zeros):
         zero.root, zero.offset = _find(zeros, row)
-    for zero in zeros:
+        zero.grounded = False
+    for row, zero in enumerate(zeros):
+        slow = radios[row].queued != 0 or radios[row].behind_s > 0.0
+        zeroed = ties.has_zero(radios[row], counters[row])
+        zeros[zero.root].grounded |= zeroed or not slow
+        zero.backers *= zeroed
         zero.offset += 0.5 * zero.pull_s / max(zero.pulls, 1)
 
 
@@ -168,11 +178,16 @@ def _level(zeros: Array, bounds: Array, order: Array, levels: Array) -> None:
 def _move(
     counters: Array, zeros: Array, levels: Array, fresh: Array, now: float, elapsed_s: float
 ) -> None:
+    for zero in zeros:
+        splinter = 2 * zeros[zero.root].size <= zero.backers
+        if splinter and levels[zero.root] + zero.offset > zero.zero + _QUEUE_S:
+            zeros[zero.root].grounded = False
     for row, zero in enumerate(zeros):
         counter, level = counters[row], levels[zero.root]
-        zero.tied = zeros[zero.root].size > 1 and level < math.inf
+        group = zeros[zero.root]
+        zero.tied = group.size > 1 and group.grounded and level < math.inf
         if zero.tied:
-            zero.zero = level + zero.offset
+            zero.zero, zero.backers = level + zero.offset, max(zero.backers, group.size)
             behind_s = fresh[zero.root] - level
             if not abs(behind_s - zero.stood_s) < _NEAR_S:
                 zero.stood_s, zero.stood_since = behind_s, now
@@ -198,9 +213,10 @@ def _publish(counters: Array, zeros: Array, radios: Array, now: float, paths: Ar
             slow = copy.lag_s > _QUEUE_S or floor - radio.zero >= LIVE_S
             if slow or (radio.queued and not zero.queued_until):
                 zero.queued_until = now + _QUEUE_HELD_S
-            radio.queued = now < zero.queued_until
+            age_s = copy.seen - copy.reading_s - radio.zero
+            radio.queued = max(math.ceil(age_s), radio.queued - 1, 1) * (now < zero.queued_until)
         if now > radio.zero_ends or counter.upset_at > radio.zero_since:
-            radio.zero, radio.queued = 0.0, radio.queued and now < zero.queued_until
-            radio.zero_since *= radio.queued
-            radio.zero_ends *= radio.queued
+            radio.zero, radio.queued = 0.0, radio.queued * (now < zero.queued_until)
+            radio.zero_since *= radio.queued != 0
+            radio.zero_ends *= radio.queued != 0
     return count
