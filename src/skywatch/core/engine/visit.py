@@ -27,7 +27,7 @@ from skywatch.core.engine.sequencing import (
 )
 from skywatch.core.engine.sequencing.context import BLOCK
 from skywatch.core.engine.sequencing.history import chains
-from skywatch.core.engine.sequencing.identity import attribution
+from skywatch.core.engine.sequencing.identity import attribution, hearers
 from skywatch.core.engine.sequencing.position import tracks as tracking
 from skywatch.core.engine.sequencing.records import GONE, NONE, SETTLE_S, Message, Role, bit_of
 
@@ -168,6 +168,7 @@ def _close(sky: Sky, aircraft: Aircraft, line: Array) -> None:
     for index in line:
         message = sky.messages[index]
         if message.role == Role.CLOSED.value:
+            hearers.remember(aircraft, message)
             pools.give_message(sky, index)
         else:
             if message.older != newest:  # a line that is only read need not be written back

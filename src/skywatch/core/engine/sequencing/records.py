@@ -205,6 +205,14 @@ class Trail(Row):
     connection: Int32
 
 
+class Heard(Row):
+    """A closed message: see `hearers`."""
+
+    body: Int64
+    receiver_bits: Int64
+    later_bits: Int64  # of the connections that have brought it since
+
+
 class Alarm(Row):
     """All that sequencing knows of an aircraft's incident."""
 
@@ -233,6 +241,7 @@ class Aircraft(Row):
     doubted_at: Float64
     offences: UInt32  # how often that has happened lately
     next_seq: UInt32
+    closed: UInt32  # messages so far
     main_generation: UInt32  # of the track that the crowd last heard
     callsign: Int64
     last_count: UInt8  # of `last_copies`
@@ -258,6 +267,7 @@ class Aircraft(Row):
     recurred_until: Seldom[Float64]
     trail: Seldom[Trail]
     waits: Seldom[Annotated[Rows[UInt16], 64]]  # by `seq`, in a ring: see `redating`
+    heard: Seldom[Annotated[Rows[Heard], 48]]  # a ring, by `closed`
     adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for these three
     behind_at: Seldom[Float64]
     steady_at: Seldom[Float64]

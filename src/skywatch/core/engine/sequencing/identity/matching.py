@@ -18,6 +18,7 @@ from skywatch.core.engine.sequencing.dating import Arrival, is_tied
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import Entry
 from skywatch.core.engine.sequencing.identity import (
+    hearers,
     memos,
     recurrence,
     registers,
@@ -122,6 +123,9 @@ def _is_further_copy(
 ) -> bool:
     """Of the one closed message that had its bytes."""
     reception, sent, spread_s = arrival
+    if not _is_proven(arrival, tick) and hearers.is_stranger(aircraft, reception):
+        _note_counter(register, reception)
+        return True
     step, waited_s = UNTOLD, redating.waited_s(aircraft, entry.seq) * (entry.seq != 0)
     together = entry.seq != 0 and redating.came_together(arrival, entry.time, entry.time + waited_s)
     if spread_s < UNKNOWN_AGE_S and not together:
@@ -132,6 +136,14 @@ def _is_further_copy(
             return False
         _note_counter(register, reception)  # so that a loop shows in its next lap
     return True
+
+
+@inner
+def _is_proven(arrival: Arrival, tick: Tick) -> bool:
+    """Whether its time is sure. In a queue, a counter can step unseen."""
+    reception = arrival.reception
+    prompt = not reception.flags & BACKLOG
+    return is_tied(arrival, tick.feeds) and prompt and not tick.feeds[reception.receiver].queued
 
 
 @inner
