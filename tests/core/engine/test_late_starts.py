@@ -82,7 +82,6 @@ def test_a_slower_second_path_keeps_the_order_with_no_counters(world):
     assert breaches(world, second_path(0.7)) == {}
 
 
-@pytest.mark.xfail(reason="slow-feed-second-seq", strict=True, raises=AssertionError)
 def test_counterless_feeds_whose_delays_swing_judge_no_unrepeated_bytes_twice(world):
     world = copy.copy(world)
     world.frames = frames = world.frames[world.frames["server_time"] < START + 60]

@@ -31,7 +31,7 @@ def test_a_slow_feeds_own_messages_get_their_true_times_once_it_has_shared_other
 @pytest.mark.parametrize(("until_s", "late_s"), [(60, 0), (10, 20.2)])
 def test_a_zero_dates_its_feeds_copies_until_it_lapses(until_s, late_s):
     stage = behind(Stage(), 0, 3, [5, 6])
-    stage.model.radios[["zero", "zero_ends", "queued"]] = T0 - 1000, T0 + until_s, True
+    stage.model.radios[["zero", "zero_ends", "queued"]] = T0 - 1000, T0 + until_s, 21
     assert first(stage.run())[0]["time"] - T0 == pytest.approx(late_s, abs=0.05)
 
 

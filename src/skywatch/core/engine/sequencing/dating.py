@@ -52,6 +52,14 @@ def is_tied(arrival: Arrival, feeds: Rows[Feed]) -> bool:
 
 
 @inner
+def is_proven(arrival: Arrival, feeds: Rows[Feed]) -> bool:
+    """Whether both its zero and its arrival give its time. In a queue a counter can step unseen."""
+    reception = arrival.reception
+    prompt = not reception.flags & BACKLOG
+    return is_tied(arrival, feeds) and prompt and not feeds[reception.receiver].queued
+
+
+@inner
 def is_well_dated(message: Message, copies: Rows[Copy], feeds: Rows[Feed]) -> bool:
     """Whether two counters agree on its time."""
     agreeing = 0

@@ -31,6 +31,7 @@ from skywatch.core.intake.repeats import SAME_S
 
 _MOST_HIDDEN_S: Final = 600.0  # a counter that says more has restarted
 _GROWTH_S: Final = 2.5  # of a queue since the model measured it, or on a slower connection
+_LEAST_RECEIVERS: Final = 40  # ties get as many copies as so many hear, at least
 _WAIT_STEP_S: Final = 0.125
 
 
@@ -45,7 +46,8 @@ def redate(reception: Record, feed: Record) -> None:
     if math.isnan(lag_s) or not (feed.queued or (hidden_s > LIVE_S and not undated)):
         return
     # Intake hides only a delay that it has given up on, or that was there at a redial.
-    if lag_s > -SAME_S and hidden_s < (feed.queued + _GROWTH_S if feed.queued else _MOST_HIDDEN_S):
+    most_s = feed.queued + _GROWTH_S if feed.queued else _MOST_HIDDEN_S
+    if -SAME_S < lag_s < reception.lag_s + most_s:
         reception.lag_s = max(lag_s, 0.0)
         reception.flags = flags | BACKLOG * (lag_s > LIVE_S)
     elif feed.queued:  # a new run, which may be as far behind
@@ -68,10 +70,15 @@ def lag_by_zero(reception: Record, feed: Record) -> tuple[float, int]:
 
 @kernel
 def pick_for_ties(receptions: Array, feeds: Rows[Feed], picked: Array) -> None:
-    """By their bytes alone, so that a message's copies are picked alike whenever they come."""
+    """By their bytes alone, so that a message's copies are picked alike whenever they come.
+
+    A busy receiver's own share can fall to nothing, since clocks get enough of it through others'.
+    """
+    least = min(_LEAST_RECEIVERS / max(len(feeds), 1), 1.0)
     for row, reception in enumerate(receptions):
         key = hash_of(int(np.int64(reception.head)), int(np.int64(reception.body)))
-        share = feeds[reception.receiver].share if reception.receiver < len(feeds) else 0.0
+        known = reception.receiver < len(feeds)
+        share = max(feeds[reception.receiver].share, least) if known else 0.0
         picked[row] = (key >> 16 & 0xFFFF) < share * 0x10000
 
 

@@ -9,8 +9,8 @@ that the engine gave enters here, so a wrong one cannot vouch for itself.
   stream shows that it went back. That voids all that it said before.
 - Counters that step alike keep their ties to each other. So a counter is also upset when it breaks
   one tie, if it has moved against its own arrivals and the other has not. A queue moves arrivals
-  too, so this is not asked of feeds that have one. And it is upset if it has moved so, and still
-  agrees with one that has stepped.
+  too, so this is not asked of feeds that have one. And it is upset if it has moved as far as one
+  that was seen to step back, and still agrees with it.
 - The first of two tied copies to arrive bounds both zeros. Any other may be of an earlier lap.
 """
 
@@ -36,6 +36,7 @@ _AGREED_S: Final = 0.004
 _SAME_STEP_S: Final = 0.02
 _APART_RATE: Final = 300e-6  # at which two crystals can part
 _REMEMBERED_S: Final = 600.0
+_MARKED_EVERY_S: Final = 0.4 * PAUSE_SHOWN_S
 _QUIET_S: Final = 60.0  # for which a quiet feed may share no message
 _TAKES_OVER_S: Final = 0.7
 _JITTER_S: Final = 0.3  # of a steady feed's arrivals
@@ -85,16 +86,14 @@ COUNTER: Final = np.dtype(
         ("missed_at", "f8"),  # of the first copy that broke a tie since one held; or 0
         ("missed_s", "f8"),  # by which its zero then seemed to have risen
         ("stepped_at", "f8"),  # the last `upset_at` that its own arrivals showed
-        ("step_s", "f8"),  # by which they then moved
+        ("step_s", "f8"),  # by which it then went back, at least
         ("bound", "f8"),  # its zero is no later, by the arrivals of two aircraft's messages
         ("lowest", "f8"),  # the same by one, which is `lowest_by`
         ("fresh", "f8"),  # the same by recent arrivals alone
-        ("seen", "f8"),  # its leading connection's last copy
-        ("reading_s", "f8"),
-        ("prompt", _ANCHOR),  # the last with next to no lag, which shows intake's floor
+        ("last", _ANCHOR),  # its leading connection's last copy
+        ("marks", _ANCHOR, 2),  # two of the last few seconds, the later first
         ("proven", _ANCHOR),  # the last that bore out a tie, which shows the receiver's path
         ("late", behind.LATENESS),
-        ("leading", "i4"),
         ("missed_by", "u4"),
         ("lowest_by", "u4"),
     ],
@@ -222,37 +221,41 @@ def _is_repeat(message: Record, copy: Record, reading_s: float) -> bool:
 @inner
 def _outlived(counter: Record, copy: Record, reading_s: float) -> bool:
     """Whether its first copy shows that a zero from an earlier calibrator is of another run."""
-    if counter.seen or counter.bound == math.inf:
+    if counter.last.seen or counter.bound == math.inf:
         return False
     return not -LIVE_S < copy.server_time - reading_s - counter.bound < copy.lag_s + _REMEMBERED_S
 
 
 @inner
-def _was_lifted(counter: Record, copy: Record, reading_s: float) -> bool:
-    """Whether intake, which sees every frame, must have seen it go back between two samples."""
-    prompt, floor = counter.prompt, copy.server_time - copy.lag_s - reading_s
-    soon = copy.server_time < prompt.seen + PAUSE_SHOWN_S or reading_s < prompt.reading_s
-    rise_s = floor - (prompt.seen - prompt.lag_s - prompt.reading_s)
-    return bool(
-        prompt.held and prompt.connection == copy.connection and soon and rise_s > _JITTER_S
-    )
+def _went_back_s(mark: Record, copy: Record, reading_s: float) -> float:
+    """How far intake, which sees every frame, must have seen it go back between two samples.
+
+    Intake also lifts a floor when it gives up a queue, but then it has shown that lag for a while.
+    """
+    own = mark.held and mark.connection == copy.connection and mark.seen <= copy.server_time
+    soon = copy.server_time < mark.seen + PAUSE_SHOWN_S or reading_s < mark.reading_s
+    unshown_s = copy.server_time - copy.lag_s - reading_s - (mark.seen - mark.reading_s)
+    return float(unshown_s) if own and soon else 0.0
 
 
 @inner
 def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
     """A slower connection would tell of a step a second time, and of the run before it."""
-    own = copy.connection == counter.leading and copy.server_time >= counter.seen
-    ahead = reading_s > counter.reading_s and copy.server_time >= counter.seen
-    if not (own or ahead or copy.server_time > counter.seen + LIVE_S):
+    last = counter.last
+    own = copy.connection == last.connection and copy.server_time >= last.seen
+    ahead = reading_s > last.reading_s and copy.server_time >= last.seen
+    if not (own or ahead or copy.server_time > last.seen + LIVE_S):
         return False
-    went_back = own and reading_s < counter.reading_s - LIVE_S
-    if went_back or _was_lifted(counter, copy, reading_s):
-        _note_step(counter, copy.server_time, reading_s)
+    marks = counter.marks
+    back_s = max(_went_back_s(marks[0], copy, reading_s), _went_back_s(marks[1], copy, reading_s))
+    if back_s > _JITTER_S or (own and reading_s < last.reading_s - LIVE_S):
+        _note_step(counter, copy.server_time, back_s)
     elif _outlived(counter, copy, reading_s):
         _upset(counter, copy.server_time)
-    if copy.lag_s < _JITTER_S:
-        _hold(counter.prompt, copy, reading_s)
-    counter.leading, counter.seen, counter.reading_s = copy.connection, copy.server_time, reading_s
+    _hold(last, copy, reading_s)
+    if not marks[0].held or copy.server_time > marks[0].seen + _MARKED_EVERY_S:
+        marks[1] = marks[0]
+        marks[0] = last
     return True
 
 
@@ -312,9 +315,9 @@ def _upset_by_arrivals(anchor: Record, copy: Record, reading_s: float, counters:
     if min(moved_s, other_s) > _JITTER_S or not 2 * _JITTER_S < max(moved_s, other_s) < math.inf:
         return False
     if moved_s > other_s:
-        _note_step(counter, copy.server_time, reading_s)
+        _note_step(counter, copy.server_time, copy.server_time - reading_s - counter.fresh)
     else:
-        _note_step(other, anchor.seen, anchor.reading_s)
+        _note_step(other, anchor.seen, anchor.seen - anchor.reading_s - other.fresh)
     return True
 
 
@@ -363,9 +366,8 @@ def _share_step(
     ):
         counter, at, step_s = counters[row], counters[other].stepped_at, counters[other].step_s
         across = max(pair.since, counter.upset_at) < at - PAUSE_SHOWN_S and seen < at + _QUIET_S
-        rise_s = seen - read_s - counter.fresh
-        if across and rise_s > _JITTER_S and abs(rise_s - step_s) < _JITTER_S:
-            _note_step(counter, seen, read_s)
+        if across and _JITTER_S < step_s < seen - read_s - counter.bound + _JITTER_S:
+            _note_step(counter, seen, step_s)
 
 
 @inner
@@ -387,12 +389,13 @@ def _miss(counter: Record, seen: float, aircraft: int, rise_s: float) -> None:
 
 
 @inner
-def _note_step(counter: Record, seen: float, reading_s: float) -> None:
-    counter.stepped_at, counter.step_s = seen, seen - reading_s - counter.fresh
+def _note_step(counter: Record, seen: float, step_s: float) -> None:
+    counter.stepped_at, counter.step_s = seen, step_s
     _upset(counter, seen)
 
 
 @inner
 def _upset(counter: Record, seen: float) -> None:
-    counter.upset_at, counter.missed_at, counter.prompt.held = seen, 0.0, False
+    counter.upset_at, counter.missed_at = seen, 0.0
+    counter.marks[0].held = counter.marks[1].held = False
     counter.bound = counter.lowest = counter.fresh = math.inf

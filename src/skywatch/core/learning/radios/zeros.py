@@ -186,6 +186,9 @@ def _move(
         counter, level = counters[row], levels[zero.root]
         group = zeros[zero.root]
         zero.tied = group.size > 1 and group.grounded and level < math.inf
+        if now < counter.stepped_at + _PAIRED_S and not zero.backers and counter.step_s > _NEAR_S:
+            # It would keep its zero only if those that give the level had stepped too, unseen.
+            zero.tied &= abs(level + zero.offset - zero.zero) > 2.0 * _SAME_S
         if zero.tied:
             zero.zero, zero.backers = level + zero.offset, max(zero.backers, group.size)
             behind_s = fresh[zero.root] - level

@@ -14,7 +14,7 @@ from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing import precedence, redating, tags
 from skywatch.core.engine.sequencing.context import Sky, Tick, Work
-from skywatch.core.engine.sequencing.dating import Arrival, is_tied
+from skywatch.core.engine.sequencing.dating import Arrival, is_proven, is_tied
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import Entry
 from skywatch.core.engine.sequencing.identity import (
@@ -90,7 +90,8 @@ def match(
                 sky.pages, aircraft, key, since, every or resumed, work.cursor, found
             )
             earlier = _other_counter(register, aircraft, reception) if count else 0
-            if count == 1 and not earlier:
+            on_time = abs(sent - found[0].time) < SAME_S and is_tied(arrival, tick.feeds)
+            if count == 1 and not (earlier or on_time):
                 earlier = _counter_before(register, aircraft, reception, found[0])
             plain = not (every or earlier)
             if plain and not count:
@@ -123,7 +124,8 @@ def _is_further_copy(
 ) -> bool:
     """Of the one closed message that had its bytes."""
     reception, sent, spread_s = arrival
-    if not _is_proven(arrival, tick) and hearers.is_stranger(aircraft, reception):
+    unshown = not is_proven(arrival, tick.feeds) and hearers.is_stranger(aircraft, reception)
+    if unshown and not returning.is_expected(aircraft, sky, arrival, entry.time, work):
         _note_counter(register, reception)
         return True
     step, waited_s = UNTOLD, redating.waited_s(aircraft, entry.seq) * (entry.seq != 0)
@@ -136,14 +138,6 @@ def _is_further_copy(
             return False
         _note_counter(register, reception)  # so that a loop shows in its next lap
     return True
-
-
-@inner
-def _is_proven(arrival: Arrival, tick: Tick) -> bool:
-    """Whether its time is sure. In a queue, a counter can step unseen."""
-    reception = arrival.reception
-    prompt = not reception.flags & BACKLOG
-    return is_tied(arrival, tick.feeds) and prompt and not tick.feeds[reception.receiver].queued
 
 
 @inner

@@ -22,9 +22,16 @@ from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import UNNAMED, Copy
 from skywatch.core.engine.sequencing.context import Sky, Tick, Work
-from skywatch.core.engine.sequencing.dating import Arrival
+from skywatch.core.engine.sequencing.dating import Arrival, is_tied
+from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import Entry
-from skywatch.core.engine.sequencing.identity import recurrence, registers, returning, timings
+from skywatch.core.engine.sequencing.identity import (
+    hearers,
+    recurrence,
+    registers,
+    returning,
+    timings,
+)
 from skywatch.core.engine.sequencing.identity.registers import (
     EVERYONE,
     MOMENTS_PER_S,
@@ -40,6 +47,7 @@ from skywatch.core.engine.sequencing.records import (
     Aircraft,
     Footing,
     Message,
+    is_led_by_slow_feeds,
 )
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN
 from skywatch.core.intake.repeats import SAME_S
@@ -147,6 +155,11 @@ def assign(
         ):
             behind = tick.feeds[reception.receiver].footing == Footing.BEHIND.value
         behind &= known < MOST_TURNS  # a frozen aircraft may go on
+        looping = recurring and not aircraft.hovering  # so a lap may have no hearer of the last
+        if heard <= known == 1 and not looping and _may_be_slow(aircraft, arrival, tick):
+            behind |= hearers.is_stranger(aircraft, reception)
+        if heard <= known and trust > 0 and _may_have_stepped(arrival, tick):
+            behind |= _has_no_room(aircraft, sky, arrival, work)
         if heard <= known and (
             trust <= 0 or behind or _may_be_mistimed(aircraft, sky, arrival, known, tick)
         ):
@@ -208,6 +221,32 @@ def _nearest(
     if _is_timed(arrival):
         clashes = _is_too_soon(aircraft, sky, arrival)
     return SURPLUS, moment, -2 if clashes else trust
+
+
+@inner
+def _may_be_slow(aircraft: Aircraft, arrival: Arrival, tick: Tick) -> bool:
+    """Whether its time, or that of the sending before, rests on a guess at a delay."""
+    row = arrival.reception.receiver
+    if row < len(tick.feeds) and tick.feeds[row].footing == Footing.BEHIND.value:
+        return True
+    return is_led_by_slow_feeds(aircraft, arrival.sent) and not is_tied(arrival, tick.feeds)
+
+
+@inner
+def _may_have_stepped(arrival: Arrival, tick: Tick) -> bool:
+    row = arrival.reception.receiver
+    return bool(row < len(tick.feeds) and tick.feeds[row].queued)
+
+
+@inner
+def _has_no_room(aircraft: Aircraft, sky: Sky, arrival: Arrival, work: Work) -> bool:
+    """Whether the numbered messages have the aircraft sending other bytes then."""
+    reception, sent, _ = arrival
+    key, found = chains.key_of(reception.head, reception.body), False
+    first = chains.read_numbered(sky.pages, aircraft, sent - SETTLE_S, work.cursor, work.entries)
+    for entry in work.entries[first:]:
+        found |= entry.key != key and abs(entry.time - sent) < _NEXT_S - 0.05
+    return found
 
 
 @inner

@@ -76,6 +76,16 @@ def weigh(
 
 
 @inner
+def is_expected(aircraft: Aircraft, sky: Sky, arrival: Arrival, latest: float, work: Work) -> bool:
+    """Whether the claims lead back to these bytes, or they would end the aircraft's silence."""
+    reception, sent, _ = arrival
+    ends_silence = sent > aircraft.latest_seen + 2.0 * SETTLE_S and not reception.flags & BACKLOG
+    if ends_silence and reception.clock:
+        return True
+    return _has_come_back(aircraft, sky, arrival, latest, work)
+
+
+@inner
 def _is_behind(
     aircraft: Aircraft, sky: Sky, arrival: Arrival, latest: float, tick: Tick, work: Work
 ) -> bool:
