@@ -142,6 +142,8 @@ def fix_time(sky: Sky, aircraft: Aircraft, message: Message, open_: Array, tick:
                 later.overtaken = True  # new connections prove no order, but seem to show this one
             elif rough:
                 claim.time = later.claim.time
+    if claim.time < aircraft.last_time - _SOONER_S:  # so history will not show when it was sent
+        aircraft.bounded_at = aircraft.last_time
     claim.time = max(claim.time, aircraft.last_time + 0.001)
 
 

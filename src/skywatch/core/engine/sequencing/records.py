@@ -211,6 +211,8 @@ class Heard(Row):
     body: Int64
     receiver_bits: Int64
     later_bits: Int64  # of the connections that have brought it since
+    receiver: Int32  # of its first copy
+    counter: UInt32
 
 
 class Alarm(Row):

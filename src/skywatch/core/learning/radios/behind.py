@@ -41,6 +41,11 @@ def note(lateness: Record, late_s: float, aircraft: int) -> None:
         lateness.most_s, lateness.most_by = late_s, aircraft
 
 
+@inner
+def forget(lateness: Record) -> None:
+    lateness.most_s = lateness.second_s = lateness.copies = lateness.most_by = 0
+
+
 @kernel
 def end_round(feeds: Array, radios: Array, now: float) -> None:
     """The fastest hearer of a message may be slow too, so the greatest lateness is the truest."""
@@ -54,7 +59,7 @@ def end_round(feeds: Array, radios: Array, now: float) -> None:
             moved_s = max(abs(feed.second_s - feed.estimate_s), _FADE * feed.spread_s)
             feed.spread_s = min(max(moved_s, _LEAST_SPREAD_S), _MOST_SPREAD_S)
             feed.before_s, feed.estimate_s = feed.estimate_s or feed.second_s, feed.second_s
-            feed.most_s = feed.second_s = feed.copies = feed.most_by = 0
+            forget(feed)
         if radio.zero:
             feed.estimate_s = radio.behind_s = 0.0
         elif feed.estimate_s > LEAST_S:

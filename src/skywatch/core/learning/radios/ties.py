@@ -243,7 +243,8 @@ def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
     """A slower connection would tell of a step a second time, and of the run before it."""
     last = counter.last
     own = copy.connection == last.connection and copy.server_time >= last.seen
-    ahead = reading_s > last.reading_s and copy.server_time >= last.seen
+    settled = copy.server_time >= max(last.seen, counter.stepped_at + LIVE_S)
+    ahead = reading_s > last.reading_s and settled
     if not (own or ahead or copy.server_time > last.seen + LIVE_S):
         return False
     marks = counter.marks
@@ -366,8 +367,10 @@ def _share_step(
     ):
         counter, at, step_s = counters[row], counters[other].stepped_at, counters[other].step_s
         across = max(pair.since, counter.upset_at) < at - PAUSE_SHOWN_S and seen < at + _QUIET_S
+        across &= counter.stepped_at < at - _QUIET_S
         if across and _JITTER_S < step_s < seen - read_s - counter.bound + _JITTER_S:
             _note_step(counter, seen, step_s)
+            counter.stepped_at = at
 
 
 @inner

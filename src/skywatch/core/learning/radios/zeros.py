@@ -37,6 +37,7 @@ _QUEUE_S, _QUEUE_HELD_S = 1.0, 10.0
 _ZERO: Final = np.dtype(
     [
         ("zero", "f8"),  # 0 until it has been tied
+        ("former", "f8"),  # its zero before it was last upset
         ("stood_since", "f8"),
         ("stood_s", "f8"),  # how far behind its group has been since then
         ("queued_until", "f8"),
@@ -134,7 +135,8 @@ def _join(pairs: Array, counters: Array, zeros: Array, radios: Array, now: float
         slow = radios[row].queued != 0 or radios[row].behind_s > 0.0
         zeroed = ties.has_zero(radios[row], counters[row])
         zeros[zero.root].grounded |= zeroed or not slow
-        zero.backers *= zeroed
+        if zero.backers and not zeroed:
+            zero.backers, zero.former = 0, zero.zero
         zero.offset += 0.5 * zero.pull_s / max(zero.pulls, 1)
 
 
@@ -186,9 +188,9 @@ def _move(
         counter, level = counters[row], levels[zero.root]
         group = zeros[zero.root]
         zero.tied = group.size > 1 and group.grounded and level < math.inf
-        if now < counter.stepped_at + _PAIRED_S and not zero.backers and counter.step_s > _NEAR_S:
+        if now < counter.stepped_at + _PAIRED_S and counter.step_s > _NEAR_S:
             # It would keep its zero only if those that give the level had stepped too, unseen.
-            zero.tied &= abs(level + zero.offset - zero.zero) > 2.0 * _SAME_S
+            zero.tied &= abs(level + zero.offset - zero.former) > 2.0 * _SAME_S
         if zero.tied:
             zero.zero, zero.backers = level + zero.offset, max(zero.backers, group.size)
             behind_s = fresh[zero.root] - level
@@ -218,6 +220,8 @@ def _publish(counters: Array, zeros: Array, radios: Array, now: float, paths: Ar
                 zero.queued_until = now + _QUEUE_HELD_S
             age_s = copy.seen - copy.reading_s - radio.zero
             radio.queued = max(math.ceil(age_s), radio.queued - 1, 1) * (now < zero.queued_until)
+        if not radio.queued and now < counter.stepped_at + _QUEUE_HELD_S:
+            behind.forget(counter.late)  # others that stepped alike have made it seem so
         if now > radio.zero_ends or counter.upset_at > radio.zero_since:
             radio.zero, radio.queued = 0.0, radio.queued * (now < zero.queued_until)
             radio.zero_since *= radio.queued != 0

@@ -8,14 +8,31 @@ one, but a hearer is never taken for a stranger.
 import numpy as np
 
 from skywatch.base.jit import Record, inner
+from skywatch.core.engine.sequencing.identity import registers
+from skywatch.core.engine.sequencing.identity.registers import Register
 from skywatch.core.engine.sequencing.records import Aircraft, Message, bit_of
+from skywatch.core.intake.records import HEARSAY
 
 
 @inner
 def remember(aircraft: Aircraft, message: Message) -> None:
     heard = aircraft.heard[aircraft.closed % len(aircraft.heard)]
     heard.body, heard.receiver_bits, heard.later_bits = message.body, message.receiver_bits, 0
+    heard.receiver, heard.counter = message.stamp.receiver, message.stamp.clock & 0xFFFF_FFFF
     aircraft.closed += 1
+
+
+@inner
+def earlier_counter(register: Register, aircraft: Aircraft, reception: Record) -> int:
+    """At which this receiver brought these bytes first, if that was another sending. Or 0."""
+    if not reception.clock or reception.flags & HEARSAY:
+        return 0
+    for heard in aircraft.heard:
+        own = heard.receiver == reception.receiver and heard.body == np.int64(reception.body)
+        if own and heard.counter != reception.clock & 0xFFFF_FFFF:
+            registers.note_first_counter(register, reception.receiver, int(np.int64(heard.counter)))
+            return registers.other_counter(register, reception)
+    return 0
 
 
 @inner

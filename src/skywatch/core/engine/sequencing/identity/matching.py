@@ -90,6 +90,8 @@ def match(
                 sky.pages, aircraft, key, since, every or resumed, work.cursor, found
             )
             earlier = _other_counter(register, aircraft, reception) if count else 0
+            if count == 1 and not earlier:
+                earlier = hearers.earlier_counter(register, aircraft, reception)
             on_time = abs(sent - found[0].time) < SAME_S and is_tied(arrival, tick.feeds)
             if count == 1 and not (earlier or on_time):
                 earlier = _counter_before(register, aircraft, reception, found[0])
@@ -125,7 +127,7 @@ def _is_further_copy(
     """Of the one closed message that had its bytes."""
     reception, sent, spread_s = arrival
     unshown = not is_proven(arrival, tick.feeds) and hearers.is_stranger(aircraft, reception)
-    if unshown and not returning.is_expected(aircraft, sky, arrival, entry.time, work):
+    if unshown and not returning.is_expected(aircraft, sky, arrival, entry.time, tick, work):
         _note_counter(register, reception)
         return True
     step, waited_s = UNTOLD, redating.waited_s(aircraft, entry.seq) * (entry.seq != 0)

@@ -76,9 +76,13 @@ def weigh(
 
 
 @inner
-def is_expected(aircraft: Aircraft, sky: Sky, arrival: Arrival, latest: float, work: Work) -> bool:
+def is_expected(
+    aircraft: Aircraft, sky: Sky, arrival: Arrival, latest: float, tick: Tick, work: Work
+) -> bool:
     """Whether the claims lead back to these bytes, or they would end the aircraft's silence."""
     reception, sent, _ = arrival
+    if sent > latest + SETTLE_S and _is_behind(aircraft, sky, arrival, latest, tick, work):
+        return False
     ends_silence = sent > aircraft.latest_seen + 2.0 * SETTLE_S and not reception.flags & BACKLOG
     if ends_silence and reception.clock:
         return True
