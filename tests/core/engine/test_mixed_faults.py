@@ -27,6 +27,13 @@ def still(bug, seed, promise):
             unstepped(209), ["twice", "spare repeat", "misdated"], id="loops and a failover"
         ),
         pytest.param(BATCHING, ["outvoted"], id="some have no counter"),
+        pytest.param(unstepped(308), EXACT, id="frozen claims on slow feeds with no counters"),
+        pytest.param(unstepped(317), EXACT, id="a second path's copy of a closed message"),
+        pytest.param(draw(365), ["twice", "order", "after_seq"], id="slow feeds after a failover"),
+        pytest.param(draw(385), ["misdated"], id="every counter steps back"),
+        pytest.param(draw(393), ["short"], id="laps whose first was late"),
+        pytest.param(draw(395), EXACT, id="half step back, with second paths"),
+        pytest.param(draw(431), EXACT, id="a seq by arrival"),
         still("clock-step-second-seq", 12, "spare repeat"),
         still("slow-feed-second-seq", 209, "order"),
         still("honest-message-outvoted", 39, "outvoted"),

@@ -47,6 +47,7 @@ from skywatch.core.engine.sequencing.records import (
     Aircraft,
     Footing,
     Message,
+    is_adrift,
     is_led_by_slow_feeds,
 )
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN
@@ -58,6 +59,7 @@ SURPLUS: Final = -2
 _NEWEST: Final = 8
 _SIGMAS: Final = 5.0
 _NEXT_S: Final = 0.34  # from one sending to the next, at least, by good counters
+_NO_ROOM_S: Final = 0.29  # the same, by history's rounded times
 _UNSEEN_STEP_S: Final = 0.7  # intake notices a larger one
 _UNSEEN_MOMENTS: Final = math.ceil(_UNSEEN_STEP_S * MOMENTS_PER_S)
 _UNSEEN_LAG_S: Final = 1.0  # with the rounding of a register's seconds, this is under 2 s
@@ -159,7 +161,8 @@ def assign(
         if heard <= known == 1 and not looping and _may_be_slow(aircraft, arrival, tick):
             behind |= hearers.is_stranger(aircraft, reception)
         if heard <= known and trust > 0 and _may_have_stepped(arrival, tick):
-            behind |= _has_no_room(aircraft, sky, arrival, work)
+            alone = not registers.is_seconded(register, reception.receiver, sent)
+            behind |= alone and _has_no_room(aircraft, sky, arrival, work)
         if heard <= known and (
             trust <= 0 or behind or _may_be_mistimed(aircraft, sky, arrival, known, tick)
         ):
@@ -245,8 +248,8 @@ def _has_no_room(aircraft: Aircraft, sky: Sky, arrival: Arrival, work: Work) -> 
     key, found = chains.key_of(reception.head, reception.body), False
     first = chains.read_numbered(sky.pages, aircraft, sent - SETTLE_S, work.cursor, work.entries)
     for entry in work.entries[first:]:
-        found |= entry.key != key and abs(entry.time - sent) < _NEXT_S - 0.05
-    return found
+        found |= entry.key != key and abs(entry.time - sent) < _NO_ROOM_S
+    return found and not is_adrift(aircraft, sent)
 
 
 @inner
