@@ -55,7 +55,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
-- [stepped-counters-misdate-everyone](stepped-counters-misdate-everyone.md): Counters that step back alike get every verdict dated early
 - [thin-survey-convicts](thin-survey-convicts.md): In a thin network whose sites are kilometres out, the survey was late or too sure
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
 - [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
@@ -395,6 +394,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [second-finish-empties-segment](second-finish-empties-segment.md): A second attempt to finish a segment replaced it with an empty one
 - [second-lap-unjudged](second-lap-unjudged.md): Bytes that came round again got no verdict, though a counter showed both sendings
 - [second-passing-error-drops-spool](second-passing-error-drops-spool.md): A second passing error still cost `skywatch feed` a file of its spool
+- [second-path-copy-judged-again](second-path-copy-judged-again.md): A second connection's copy of a closed message took a second verdict
 - [second-rejoin-leaves-replica-deaf](second-rejoin-leaves-replica-deaf.md): A server that joined its lanes in two steps heard no leader in some
 - [second-remove-hangs](second-remove-hangs.md): A second `machines remove` hung for good
 - [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
@@ -411,6 +411,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [skipped-shards-claim-old-engine](skipped-shards-claim-old-engine.md): After two quick reshards, `replay --sample` spoke of a release that never ran
 - [slow-drag-bends-clocks](slow-drag-bends-clocks.md): Clocks followed a slow drag-off of a holding stack, which stayed clean 6 km out
 - [slow-drain](slow-drain.md): A backlog drained at one fixed rate
+- [slow-feeds-level-themselves](slow-feeds-level-themselves.md): Slow feeds that were tied only to each other passed for prompt
 - [slow-line-backlog-unjudged](slow-line-backlog-unjudged.md): A backlog from a slow line was taken for a flood
 - [slow-link-says-live](slow-link-says-live.md): On a slow line, old verdicts came with `delayed: false`
 - [slow-second-connection-quarantines](slow-second-connection-quarantines.md): A connection that stayed 12 s behind was taken for a second station
@@ -436,6 +437,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`
 - [status-says-on-time](status-says-on-time.md): A cut from a few feeders, or a long one, showed in no status
 - [stepped-clock-cuts-machine-off](stepped-clock-cuts-machine-off.md): A clock stepped back to before `init` cut its machine off
+- [stepped-counters-misdate-everyone](stepped-counters-misdate-everyone.md): Counters that step back alike get every verdict dated early
 - [stop-kills-draining-ingest](stop-kills-draining-ingest.md): An orderly stop killed an ingest node that was still reading
 - [stopped-track-looks-current](stopped-track-looks-current.md): A jammed aircraft's last tracked place was drawn as current
 - [store-backup-never-mends](store-backup-never-mends.md): One flipped bit in a store's backup failed every later `backup`

@@ -26,7 +26,7 @@ Nor is a copy that arrives with a message, though its time is far from it. On se
 Counting steps from 0.7 s, and not from 2.5 s, left 8. With [delays held only for their paths](slower-path-misorders.md) as well, seeds 401 to 404 went from 21 to 3, of 137,000 messages. Merged repeats rose from 86 to 90.
 
 **Open.** [Ties](../one-owner-of-dates.md) cured seed 401. But a counter that steps while its feed is behind keeps its zero until two aircraft that do not repeat
-themselves show the step, and loops get spare verdicts meanwhile. The expected failure is in tests/core/engine/test_mixed_faults.py.
+themselves show the step, and loops get spare verdicts meanwhile. [Fewer do now](../remembering-hearers.md). The expected failure is in tests/core/engine/test_mixed_faults.py.
 
 Tests: `test_a_clock_that_steps_back_by_one_interval_gives_no_second_verdict` and `test_a_clock_that_steps_on_adds_a_verdict_only_if_a_repeat_would_read_the_same` in tests/core/engine/test_repeats.py.
 The test after those stages the repeat, and checks that both worlds' receptions are equal.

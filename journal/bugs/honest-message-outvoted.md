@@ -13,3 +13,5 @@ It could also outvote an honest message that their earlier ones had crowded out,
 test_no_veto.py had passed by 10 ms, and showed both when learned delays moved.
 
 Tests: tests/core/engine/test_mixed_faults.py, where what is open is an expected failure.
+
+**Tried.** Most of the rest are lone copies from feeds with no counter whose delay has just leapt by seconds. Making such a message late, if history has a gap at its place, did not help: 350 became 359 in 70 worlds, beside other changes.

@@ -61,10 +61,10 @@ The first rule also merged 24 true repeats in 86,000 messages when it was applie
 Feeds that all stall for 40 s and keep that delay went from 13 judged twice and 188 wrong `after_seq` to none.
 
 **Open.** Up to 1 in 10,000 are still judged twice, mostly in the seconds before zeros are learned, and 2 in 10,000 with no counters, or 37 in one minute of 120 aircraft if their delays swing by 19 s. Repeated bytes get spare verdicts too, and a few pairs are out of order.
-[A zero for every receiver](../one-owner-of-dates.md) has since halved these.
+[A zero for every receiver](../one-owner-of-dates.md) has since halved these, and [remembering hearers](../remembering-hearers.md) has cured most of the rest.
 
 Tests: tests/core/engine/test_returning.py, which holds the limit to spare verdicts and no incident, and tests/core/learning/radios/test_zeros.py.
 `test_a_replay_that_reads_like_slow_feeds_with_counters_is_judged` checks that both worlds' receptions are equal. They are so only while those feeds' clocks are not calibrated.
-With calibrated clocks the same flight gets no spare verdict. What is open is an expected failure in test_late_starts.py.
+With calibrated clocks the same flight gets no spare verdict. What is open is an expected failure in test_mixed_faults.py.
 
 Also open, and not traced: after a cut of ten minutes at [`world`](../world-runs.md#the-third-visit), 8 of 461,000 timed messages got a second, late verdict within ten minutes of their first.

@@ -1,6 +1,6 @@
 # Laps of a looping claim get no verdict, if they wait at a paused ingest node
 
-Open only for an undated backlog from a receiver that has not lately heard the aircraft. Found by an independent test of the engine's latest changes, on 65073f0. It breaks the promise that equal bytes get as many verdicts as one counter shows sendings.
+Open only for a slow or undated feed whose own counter is not known to show the lap. Found by an independent test of the engine's latest changes, on 65073f0. It breaks the promise that equal bytes get as many verdicts as one counter shows sendings.
 
 Twenty aircraft are spoofed onto circles of 10 s. All 14 receivers have counters, hear 45% of the messages, and feed one node, which is paused for 25 s. 21 verdicts were short of what one receiver had shown.
 With `--control`, which pauses nothing, none was. On 6401dd8, 4 were. In `score`, sendings with no verdict rose from 75, on 56a4659 and 6401dd8, to 156.
@@ -21,6 +21,8 @@ A hovering aircraft was also 1 short in 16,300 with no fault, which was not trac
 Seeds 31 to 33 went from 38 short to 1, and from 263 frames with merged sendings to 28, of 48,800 messages, with no spare verdict.
 Using that time only to match the copy, while its message stayed undated, gave 75 more spare verdicts on other seeds.
 
-**Open** where the receiver has no copy among those messages.
+**Fourth fix.** [The first hearer's counter is kept](../remembering-hearers.md) for 48 messages. In 141 mixed worlds, 22 short became 4.
+
+**Open** for its other hearers, for longer laps, and for an undated receiver that has missed a lap.
 
 The run above was `tests/finds/record/stalled-laps-unjudged.py`, as of 11b6a3e0. tests/core/engine/test_recurrence.py has laps at a frozen node, and what is open as an expected failure.

@@ -5,6 +5,13 @@ Two worlds alerted 13 of 16 and 5 of 6, against all with no step. 2335af33 alert
 
 Ten simulated worlds of 12 receivers were then given the same step. Three lost an alert, and one of those also alerted an honest aircraft.
 
-**Cause.** Untraced. Perhaps intake goes on flagging the copies as a 4 s backlog, so that they are no evidence. No cure was tried.
+**Cause.** Not a backlog, as was first guessed. The clock calibrator takes only a slip of 10 s for a restart. Lines that are all read 4 s early still agree but for their rates,
+which is kilometres. So they were lost one by one, over 30 s, and new ones were fitted against those that were left.
 
-Test: tests/core/engine/test_stepping_clocks.py, expected to fail.
+**Fix.** The [owner of zeros](stepped-counters-misdate-everyone.md) now sees the step, and `tracks.lose_stepped` gives up that clock's line. The two worlds alert 16 of 16 and 6 of 6,
+and the second has 12,100 `clean` verdicts where it had 7,564. The honest aircraft is not alerted. A lost line costs little elsewhere: 34 of 274,524 `clean` verdicts in 70 mixed worlds.
+
+**Open.** The clocks take up to 10 s to be calibrated again. In seed 3, a spoof that begins in that time gets no alert, even once they are back. Why not then is untraced.
+Untried: carrying the lines over a step that they share.
+
+Test: tests/core/engine/test_stepping_clocks.py, where seed 3 is expected to fail.

@@ -90,8 +90,6 @@ def match(
                 sky.pages, aircraft, key, since, every or resumed, work.cursor, found
             )
             earlier = _other_counter(register, aircraft, reception) if count else 0
-            if count == 1 and not earlier:
-                earlier = hearers.earlier_counter(register, aircraft, reception)
             on_time = abs(sent - found[0].time) < SAME_S and is_tied(arrival, tick.feeds)
             if count == 1 and not (earlier or on_time):
                 earlier = _counter_before(register, aircraft, reception, found[0])
@@ -101,7 +99,11 @@ def match(
                     _note_counter(register, reception)
                 return NONE, NONE, False
             once = plain and count == 1 and not recurrence.covers(aircraft, found[0].time)
-            if once and _is_further_copy(register, aircraft, sky, arrival, found[0], tick, work):
+            once = once and _is_further_copy(register, aircraft, sky, arrival, found[0], tick, work)
+            # A prompt lap is left to its time, which also extends the span of recurrence.
+            if count == 1 and not earlier and (once or reception.flags & BACKLOG):
+                earlier = hearers.earlier_counter(register, aircraft, reception)
+            if once and not earlier:
                 if found[0].seq and found[0].seq == aircraft.last_seq:
                     precedence.note_further_copy(aircraft, reception)
                 unsettled = resumed and found[0].time > aircraft.last_time - SETTLE_S
