@@ -18,6 +18,20 @@ Each row is against the one before, on seeds 301 to 370. The rules were made on 
 
 The first hearer's counter then took the short ones of 141 worlds from 22 to 4.
 
+## On 200 fresh seeds
+
+Seeds 1001 to 1200 have 1,850,070 messages. In a fifth, half or all of the counters step back alike, and those give most of the first row. "Unshown" is bytes with fewer verdicts than one connection shows.
+
+| | short | twice | spare repeats | out of order | wrong `after_seq` | over 1 s out | outvoted | honest aircraft alerted | all alerted | clean | unshown |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3d3b9b78 | 34 | 1,826 | 1,260 | 166 | 208 | 51,324 | 776 | 14 | 1,309 | 763,171 | 1,757 |
+| after | 11 | 64 | 180 | 24 | 24 | 6,099 | 622 | 2 | 1,301 | 779,607 | 2,328 |
+
+- Unshown repeats rose by a third, which is untraced. On earlier seeds nearly all were loops on slow feeds with no counters.
+- Seed 1056 has 3,284 of the misdated and both false alerts. No feed is prompt there, and every counter steps back. It is untraced.
+- In the 24 worlds where most feeders have counters, redial, and stall, swing or slip, 115 of 204,390 verdicts are over 5 s out.
+- Not run: `everyday` and `coast` against 2335af33, a starved cluster, and the cost at peak.
+
 ## What failed
 
 - **Refusing every stranger.** It silenced a replay, a lap that only new hearers bring, and a frozen aircraft after an outage. Hence `returning.is_expected`.

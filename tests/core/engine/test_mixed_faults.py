@@ -5,6 +5,7 @@ import pytest
 from tests.core.engine.mixtures import WRONG, Mixture, draw, run
 
 EXACT = "short", "twice", "spare repeat", "order", "after_seq", "false alert"
+STARVED = pytest.mark.xfail(reason="starved-feeders-misdate", strict=True, raises=AssertionError)
 BATCHING = Mixture(103, "none", 0.3, 20.0, 0.5, "some missing", "frozen", False, False)
 
 
@@ -34,6 +35,9 @@ def still(bug, seed, promise):
         pytest.param(draw(393), ["short"], id="laps whose first was late"),
         pytest.param(draw(395), EXACT, id="half step back, with second paths"),
         pytest.param(draw(431), EXACT, id="a seq by arrival"),
+        pytest.param(
+            draw(1056), ["misdated", "false alert"], marks=STARVED, id="never prompt, all step"
+        ),
         still("clock-step-second-seq", 12, "spare repeat"),
         still("slow-feed-second-seq", 209, "order"),
         still("honest-message-outvoted", 39, "outvoted"),
