@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what went wrong.
-Each bug has one too, in [bugs/](bugs/README.md).
+Each bug has one too, in [bugs/](bugs/README.md). What was seen and never traced is in [one table](untraced.md).
 Figures here are as measured at the time. Current ones are in [docs](../README.md#documentation).
 
 | area | entries |

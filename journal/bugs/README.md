@@ -4,8 +4,10 @@ One file for each: how it showed, its cause, and what was tried.
 
 ## Open
 
+- [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 - [area-events-misgroup](area-events-misgroup.md): Area events left out part of a small attack
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
+- [choked-feed-adds-a-repeat](choked-feed-adds-a-repeat.md): A feed on a choked line gives repeated bytes a verdict too many
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
 - [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened, and no old gaps
 - [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forgot who was listening, and who was counted
@@ -30,17 +32,20 @@ One file for each: how it showed, its cause, and what was tried.
 - [guessed-bytes-outvote](guessed-bytes-outvote.md): A feeder that knows a message's bytes beforehand takes its verdict
 - [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
 - [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
+- [hub-starved-by-strangers](hub-starved-by-strangers.md): Receivers that a hub does not list used up its allowance
 - [import-warps-staggered-captures](import-warps-staggered-captures.md): `import beast` misdated captures that did not start and stop together
 - [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
 - [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
+- [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
 - [near-images-convict](near-images-convict.md): A list of sites that are all a few hundred kilometres out convicts honest aircraft
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
+- [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for half an hour is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
@@ -48,6 +53,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
+- [slow-line-backlog-unjudged](slow-line-backlog-unjudged.md): A backlog from a slow line was taken for a flood
 - [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
 - [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
@@ -60,6 +66,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
 - [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
 - [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
+- [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 
 ## Cured, or stated as a limit
 
@@ -69,7 +76,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [add-without-uuid-revokes](add-without-uuid-revokes.md): `receivers add` with no `uuid` column revoked the receivers
 - [added-machines-hide-evidence](added-machines-hide-evidence.md): Older gateways could not read segments that had moved to added machines
 - [after-ignored-with-cursor](after-ignored-with-cursor.md): `Client.alerts` ignored `after` when it had a cursor file
-- [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 - [alerts-ok-while-behind](alerts-ok-while-behind.md): The alert stream said `: ok` while a scorer was far behind
 - [asterix-refuses-broadcast](asterix-refuses-broadcast.md): `asterix` said only "Permission denied" for a broadcast address
 - [asterix-silent-after-fast-clock](asterix-silent-after-fast-clock.md): `asterix` could go silent for good, and never said that it was not heard
@@ -94,7 +100,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [cells-learn-one-offset](cells-learn-one-offset.md): Without clocks, one offset from the start was learned as the truth
 - [certificate-alarm-is-stale](certificate-alarm-is-stale.md): A certificate's alarm went by the one that a gateway started with
 - [checks-excuse-too-much](checks-excuse-too-much.md): Fault checks excused more than the promises do, or checked nothing
-- [choked-feed-adds-a-repeat](choked-feed-adds-a-repeat.md): A feed on a choked line gives repeated bytes a verdict too many
 - [ci-skips-real-programs](ci-skips-real-programs.md): CI skipped the tests that drive real programs
 - [circling-wrong-after-seq](circling-wrong-after-seq.md): With no counters, a circling aircraft's late verdicts were placed on the lap before
 - [clean-before-clocks](clean-before-clocks.md): After a start with no model, aircraft 110 km out were clean for 13 s
@@ -208,7 +213,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [hover-on-shared-address](hover-on-shared-address.md): A helicopter inherited the speed of an airliner with its address
 - [hub-list-undoes-revocation](hub-list-undoes-revocation.md): Changing a hub's list let revoked receivers and replaced UUIDs feed again
 - [hub-page-says-connected](hub-page-says-connected.md): A receiver that was taken off a hub's list was told to check its antenna
-- [hub-starved-by-strangers](hub-starved-by-strangers.md): Receivers that a hub does not list used up its allowance
 - [hub-window-never-grows](hub-window-never-grows.md): A hub's socket could stay at 128 KiB
 - [idle-log-hides-verdicts](idle-log-hides-verdicts.md): An idle ingest node made `replay --sample` ignore the archive
 - [idle-machine-stays-slow](idle-machine-stays-slow.md): On a busy host, an idle machine that had been called slow stayed so
@@ -270,7 +274,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [merged-event-never-announced](merged-event-never-announced.md): An operator's incident was in an event of which it got no notice
 - [merged-event-starts-late](merged-event-starts-late.md): Jamming that took in an event of spoofing lost its start
 - [merged-events-miscount](merged-events-miscount.md): After two area events merged, the counts of both were wrong
-- [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
 - [merger-hides-note](merger-hides-note.md): An event's note could not be found once the event merged
 - [milliseconds-read-as-seconds](milliseconds-read-as-seconds.md): A time in milliseconds gave an empty answer
 - [misdated-backlog-convicts](misdated-backlog-convicts.md): An honest aircraft got an incident if every counter misdated its backlog alike
@@ -339,7 +342,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [receivers-uncounted-without-first-gateway](receivers-uncounted-without-first-gateway.md): With the first gateway down, no receivers were counted
 - [reception-in-two-verdicts](reception-in-two-verdicts.md): With two connections and a paused node, one reception was named by two verdicts
 - [reconnect-ends-quarantine](reconnect-ends-quarantine.md): Reconnecting ended a quarantine
-- [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [redial-merges-steady-levels](redial-merges-steady-levels.md): `export` dropped and misdated receptions after a feeder with no counter redialled
 - [region-change-misroutes](region-change-misroutes.md): After a region changed, revisions and `lost` went to the wrong operator
 - [relay-waits-for-others-backlog](relay-waits-for-others-backlog.md): A live `skywatch feed` waited for other feeders' backlogs
@@ -412,7 +414,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [slow-drag-bends-clocks](slow-drag-bends-clocks.md): Clocks followed a slow drag-off of a holding stack, which stayed clean 6 km out
 - [slow-drain](slow-drain.md): A backlog drained at one fixed rate
 - [slow-feeds-level-themselves](slow-feeds-level-themselves.md): Slow feeds that were tied only to each other passed for prompt
-- [slow-line-backlog-unjudged](slow-line-backlog-unjudged.md): A backlog from a slow line was taken for a flood
 - [slow-link-says-live](slow-link-says-live.md): On a slow line, old verdicts came with `delayed: false`
 - [slow-second-connection-quarantines](slow-second-connection-quarantines.md): A connection that stayed 12 s behind was taken for a second station
 - [slow-store-never-takes](slow-store-never-takes.md): A slow store could never take a large file
@@ -502,7 +503,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [whole-second-times-hide-jumps](whole-second-times-hide-jumps.md): With no counters, times in whole seconds hid jumps
 - [wide-box-inside-out](wide-box-inside-out.md): A box from -120° to 120° was read as the Pacific
 - [wide-jam-told-twice](wide-jam-told-twice.md): One jammer over thin traffic was told as two events
-- [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 - [wrong-height-nothing-to-fix](wrong-height-nothing-to-fix.md): A height that was kilometres out got "There is nothing to fix"
 - [wrong-heights-convict](wrong-heights-convict.md): In a high city, receivers listed at the wrong height opened incidents on honest aircraft
 - [wrong-site-on-a-chain](wrong-site-on-a-chain.md): On a chain of receivers, one site that is 3 km or more out can open an incident

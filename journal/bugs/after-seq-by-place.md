@@ -1,6 +1,6 @@
 # A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 
-Cured. An undated message's `time` is a tested limit. Found by an independent simulator: a lone late message at either end of a 2 km spoof had an `after_seq` 8 to 14 too low, and a `time` up to 11 s out.
+Open for an undated message's `time`. Found by an independent simulator: a lone late message at either end of a 2 km spoof had an `after_seq` 8 to 14 too low, and a `time` up to 11 s out.
 
 **Cause.** `hindsight.find_gap` let a message's place overrule its time. Such a spoof claims each place twice, and the wrong pass was taken.
 
@@ -26,6 +26,8 @@ The engine answered for the honest flight, so in the other world `after_seq` was
 **Third fix.** An undated message's `after_seq` is null if any later gap has room for it. That is dear: of an honest counterless backlog, 3 to 14% keep one, where over 80% did.
 Its position and its `clean` stay. A `clean` is safe in both worlds, as its resolution grows by all that could have been flown meanwhile.
 
-**The limit.** `time` cannot be null, and is promised only as best known. It stays the honest flight's, which is too early in the other world. The one circling case was not traced.
+**What is left.** `time` cannot be null, and is promised only as best known. It stays the honest flight's, which is too early in the other world. The one circling case was not traced.
 
 Tests: tests/core/engine/test_guesses.py stages both worlds. It also lets at most 3% of a retraced path's undated messages be dated over 3 s early, a bound that was set after seeing 26 of 994.
+
+**Still open.** An expected failure beside that test allows no message over 3 s early. The two worlds cover only a backlog that begins after the step back, and nothing shows that all of these are such.

@@ -11,3 +11,5 @@ The cost: a hub can make a node parse its share of 80 MiB/s of strangers' frames
 
 Tests: `test_a_hub_pays_only_for_its_listed_receivers` in tests/live/ingest/test_cutter.py, and
 `test_a_hubs_socket_holds_a_sweeps_worth_and_its_strangers_are_read_at_once` in tests/live/ingest/test_node.py.
+
+**Still open.** A hub pays nothing for frames under an id that it does not list. `test_a_hub_pays_for_a_flood_under_an_unlisted_id` in test_cutter.py sends 250,000 at once, and is expected to fail. What such a flood costs other feeders was not measured.

@@ -15,3 +15,5 @@ flagged as excess but refused, unacknowledged, so an honest spool of many days i
 
 Tests: `test_a_receiver_that_dials_quickly_gets_no_fresh_allowances` and
 `test_made_up_ages_do_not_lift_the_limit_on_new_addresses` in tests/live/ingest/test_cutter.py.
+
+**Still open.** Four connections get four allowances, on each node. `test_a_receivers_further_connections_bring_no_further_allowances` is expected to fail: 16,000 new addresses pass, where one feed may save up 4,000.

@@ -19,3 +19,5 @@ The cost: a feed that has been honest for ten minutes now has the credit that on
 counter still has only 20,000 beyond the savings, since nothing tells it from a flood.
 
 Tests: `test_a_backlog_from_a_line_that_was_only_slow_is_no_flood` and the next, in tests/core/intake/test_feeders.py.
+
+**Still open.** The rest of a first backlog with no counter is recorded, but not judged. Judging the copies that other receivers bear out is untried. The second test's case with no counter is expected to fail.

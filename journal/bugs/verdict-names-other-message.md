@@ -38,4 +38,6 @@ Tests: tests/core/engine/test_repeats.py.
 **Again, with lagging feeders:** 2 and 1 of 44,677 on a cluster. In the one that was traced, a counterless feed that had been behind brought a repeat promptly, and it passed for a slow copy.
 A copy of a feed that is behind now counts as undated here. The test is in tests/core/engine/test_redating.py.
 
-**Still open.** 1 in 44,677 remains on a cluster. It is untraced, and no test shows it.
+**Still open.** 1 in 44,677 remains on a cluster. It is untraced. An expected failure in tests/core/engine/test_repeats.py shows one way to the same wrong answer:
+a prompt feed with no counter brings one copy of frozen bytes 2 s late, and it is named with the sending of that moment. That may not be the cluster's case.
+A prompt copy would look the same, so only naming neither is safe.

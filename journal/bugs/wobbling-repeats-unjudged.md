@@ -1,6 +1,6 @@
 # With no counters, bytes that come back with others in between are short of a verdict
 
-Cured, but for a limit. Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
+Open, and cured in part. Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
 
 Forty aircraft hover, and their fixes wobble by 6 m. Each of 14 receivers with no counter hears half of the messages. Of 9,159 messages, two runs were 8 and 7 verdicts short.
 None was when the fixes stood still, or when the receivers had counters. Frozen or hovering aircraft whose altitude flickers by one step were 12 short in a world of 32,580 messages.
@@ -23,3 +23,5 @@ A slow feed's copy of a flight that goes on is never at such a place. See [count
 [open false incidents](slow-feed-second-seq.md), so such bytes keep the one verdict that they had.
 
 Tests: tests/core/engine/test_recurrence.py, and test_returning.py for the slow feeds.
+
+**Still open.** With no fault, 7 copies in a thinly heard world with no counters (seed 401) lack even the verdict every 2 s. They are untraced. That world is an expected failure in test_recurrence.py.

@@ -43,6 +43,11 @@ def test_a_place_that_is_claimed_twice_gives_no_wrong_after_seq(flight, how):
     assert counts["too_early"] <= 0.03 * counts["late"] * is_ambiguous
 
 
+@pytest.mark.xfail(reason="after-seq-by-place", strict=True, raises=AssertionError)
+def test_no_undated_message_of_a_retraced_path_is_dated_over_3_s_early():
+    assert thinly_heard(0, retracing, "undated")["too_early"] == 0
+
+
 def undated_backlog(claims):
     """Times of sending, and those of the places claimed. Nobody else hears from 20 to 40 s."""
     stage = Stage().fly(0, 20, by=[0, 1], clocked=False).fly(40, 50, by=[0, 1], clocked=False)

@@ -3,6 +3,7 @@
 from collections import Counter
 
 import numpy as np
+import pytest
 
 from tests.core.learning.clockless import record, score
 
@@ -22,8 +23,14 @@ def test_with_no_counters_no_message_takes_a_second_seq():
 
 
 def test_a_second_radios_copy_seldom_adds_a_verdict_and_nothing_else_does():
-    """A limit: with no counter, one radio that had heard a repeat would send the same."""
+    """With no counter, one radio that had heard a repeat would send the same."""
     numbered, sent = numbered_and_sent(merged=0.1)
     spare = numbered - Counter(sent["body"].tolist())
     assert spare <= Counter(np.repeat(sent["body"], sent["forged"]).tolist())
     assert spare.total() < 0.005 * numbered.total()
+
+
+@pytest.mark.xfail(reason="merged-feed-second-seq", strict=True, raises=AssertionError)
+def test_a_second_radios_copy_takes_no_second_seq():
+    numbered, sent = numbered_and_sent(merged=0.1)
+    assert (numbered - Counter(sent["body"].tolist())).total() == 0

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.intake.records import BACKLOG
-from tests.core.engine.failures import frozen, known_newcomer, newcomer, run
+from tests.core.engine.failures import frozen, healthy, known_newcomer, newcomer, run
 from tests.core.engine.stage import T0, Stage, cruise, near
 from tests.core.engine.test_promises import BREACHES, THIN
 from tests.core.engine.test_repeats import judged, still, without_counters
@@ -130,3 +130,10 @@ def test_an_undated_lap_is_judged_though_its_receiver_has_not_lately_heard_the_a
         how = {"clocked": False, "flags": BACKLOG, "connection": 1}
         stage.send(t, looping(t), looping(t), [5], late_s=40 - t, **how)
     assert judged(stage.run()) == Counter(stage.frames)
+
+
+@pytest.mark.xfail(reason="wobbling-repeats-unjudged", strict=True, raises=AssertionError)
+def test_a_thin_crowd_with_no_counters_gets_wobbling_bytes_a_verdict_every_2_s():
+    world = World(replace(THIN, clocks="missing", seed=401, world_seed=401))
+    db = run(repeating(world, wobbling), healthy, both=False)
+    assert db.sql(BREACHES["heard for over 2 s with no verdict"]).fetchall() == []

@@ -374,23 +374,32 @@ def assert_alike(stage, other):
     assert np.array_equal(one, two)
 
 
-@pytest.mark.parametrize("late_s", [0.55, 5])
-def test_a_feed_that_brings_both_sendings_late_adds_few_verdicts_and_no_alarm(late_s):
-    """A limit: it would send the same if it had heard them sent twice more."""
-    choked, again = Stage().fly(0, 10), Stage().fly(0, 10)
-    for stage in choked, again:
-        for t in 10, 10.5:
-            stage.send(t, cruise(10), cruise(t), range(4), odd=0)
-            later_s = (late_s - 0.01) * (stage is again)
-            stage.clock_errors_s[7] = -later_s
-            stage.send(t + later_s, cruise(10), cruise(t), [7], odd=0)
-            stage.hold_back(1, t + late_s)
-        stage.model.clocks["island"][7] = 0
-        stage.fly(11, 20, by=range(4))
+def repeat_heard_late(late_s, later_s=0.0):
+    """Receiver 7 brings two copies `late_s` after the others, of sendings `later_s` after."""
+    stage = Stage().fly(0, 10)
+    for t in 10, 10.5:
+        stage.send(t, cruise(10), cruise(t), range(4), odd=0)
+        stage.clock_errors_s[7] = -later_s
+        stage.send(t + later_s, cruise(10), cruise(t), [7], odd=0)
+        stage.hold_back(1, t + late_s)
+    stage.model.clocks["island"][7] = 0
+    return stage.fly(11, 20, by=range(4))
+
+
+@pytest.mark.parametrize(("late_s", "spare"), [(0.55, 0), (5, 1)])
+def test_a_feed_that_brings_both_sendings_late_adds_few_verdicts_and_no_alarm(late_s, spare):
+    """It would send the same if it had heard them sent twice more."""
+    choked, again = repeat_heard_late(late_s), repeat_heard_late(late_s, late_s - 0.01)
     assert_alike(choked, again)
     counts = judged(choked.run())
-    assert counts.pop(choked.frames[20]) in (2, 3)
+    assert 2 <= counts.pop(choked.frames[20]) <= 2 + spare
     assert counts == Counter(choked.frames[:20] + choked.frames[24:]) and not choked.incidents
+
+
+@pytest.mark.xfail(reason="choked-feed-adds-a-repeat", strict=True, raises=AssertionError)
+def test_a_feed_that_brings_both_sendings_seconds_late_adds_no_verdict():
+    stage = repeat_heard_late(5)
+    assert judged(stage.run())[stage.frames[20]] == 2
 
 
 def test_a_clock_that_steps_back_gives_a_frozen_aircraft_no_verdict_too_many():
@@ -426,3 +435,12 @@ def test_a_repeat_that_reads_like_a_clocks_step_is_judged():
     stage.send(10.45, cruise(10), cruise(10), [7], odd=0)
     assert_alike(stage.fly(10.5, 15, by=range(7)), stepped_on(0.45))
     assert judged(stage.run()) == Counter(stage.frames)
+
+
+@pytest.mark.xfail(reason="verdict-names-other-message", strict=True, raises=AssertionError)
+def test_a_slow_copy_with_no_counter_is_not_named_with_a_later_sending():
+    stage = Stage().fly(0, 10, by=range(3)).fly(10, 20, still, by=range(3))
+    stage.send(15, still(15), cruise(15), [7], clocked=False, late_s=2)
+    verdicts, rows = stage.run(), input_of(stage)
+    (slow,) = rows["id"][rows["receiver"] == 7]
+    assert {round(v["time"] - T0) for v in verdicts if slow in v["receptions"]} <= {15}

@@ -189,10 +189,16 @@ def test_a_backlog_from_a_line_that_was_only_slow_is_no_flood(clocked):
     assert not np.any(take_all(frames).receptions["flags"] & (EXCESS | HEARSAY))
 
 
-def test_a_backlog_that_is_the_first_thing_sent_is_no_flood():
+_UNJUDGED = pytest.mark.xfail(
+    reason="slow-line-backlog-unjudged", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize("clocked", [True, pytest.param(False, marks=_UNJUDGED)])
+def test_a_backlog_that_is_the_first_thing_sent_is_no_flood(clocked):
     heard, addresses = traffic(590, 120, heard_share=1.0)
     frames = frames_of(
-        flushed(START + 590 + (heard - START) / 60), counter(heard), addresses=addresses
+        flushed(START + 590 + (heard - START) / 60), counter(heard) * clocked, addresses=addresses
     )
     assert not np.any(take_all(frames).receptions["flags"] & (EXCESS | HEARSAY))
 

@@ -171,6 +171,16 @@ def test_a_receiver_that_dials_quickly_gets_no_fresh_allowances(at_once):
     assert 4000 <= admitted < 4 * 4100 and len(cutter.feeds.all_open()[0]) == 4
 
 
+@pytest.mark.xfail(reason="redial-evades-flood-limits", strict=True, raises=AssertionError)
+def test_a_receivers_further_connections_bring_no_further_allowances():
+    floods = (range(first, first + 4000) for first in range(0, 16_000, 4000))
+    connections = [
+        Connection(None, 0, unread=b"".join(beast(position(a)) for a in each)) for each in floods
+    ]
+    flags = Cutter(0, None).cut(Sweep(connections), START).receptions["flags"]
+    assert np.count_nonzero(flags & EXCESS == 0) < 4100
+
+
 def test_a_quarantine_holds_on_a_new_connection_and_ends_on_time():
     cutter, flooding, new = Cutter(0, None), Connection(None, 0), Connection(None, 0)
     cut(cutter, flooding, beast(POSITION) * 5000, 0)
@@ -187,6 +197,14 @@ def test_a_hub_pays_only_for_its_listed_receivers():
     )
     data = b"".join(b"\x1a\xe3" + source.to_bytes(8) + beast(POSITION) for source in range(1, 11))
     assert len(cut(cutter, hub, data, 0)) == 1 and hub.owed == len(data) // 10
+
+
+@pytest.mark.xfail(reason="hub-starved-by-strangers", strict=True, raises=AssertionError)
+def test_a_hub_pays_for_a_flood_under_an_unlisted_id():
+    cutter, hub = Cutter(0, lambda _hub, _source: None), Connection(None, "north")
+    flood = beast(POSITION) * 250_000  # more bytes than a listed receiver can save up
+    cut(cutter, hub, b"\x1a\xe3" + (2).to_bytes(8) + flood, 0)
+    assert hub.owed > 0
 
 
 def test_made_up_ages_do_not_lift_the_limit_on_new_addresses():
