@@ -13,4 +13,6 @@ A transmitter 8 dB strong was reported convicted once. We tried 180 and saw none
 **A lower power.** It now tries 20 dB down too, at -8 nats. Of 480 aircraft at 10 to 22 dB down, none is convicted, against 5. As many of 240 that enter 200 km out are alerted: 234.
 In those worlds most aircraft are weak, and 3 of the 320 ordinary ones had an incident, against 4. We did not trace them, and count them with [the fingerprint's other false incidents](shaded-antennas-convict.md).
 
+Learning tried that power too, so a receiver that invented aircraft was set aside after 61 s, not within 30. It now keeps to the earlier powers.
+
 Tests: tests/core/engine/fingerprint/test_evidence.py and test_limits.py.

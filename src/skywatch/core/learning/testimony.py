@@ -20,6 +20,8 @@ from skywatch.core.engine.judging.fingerprint.tally import claimed
 from skywatch.core.engine.judging.listening import SPAN
 from skywatch.core.model.radios import is_witness
 
+_WEAKEST_SHIFT: Final = 12
+"""Of rings. A weaker power would excuse any aircraft that one receiver invents."""
 _BELOW_HORIZON_ONE_IN: Final = 8
 """Silence from below the horizon is common and teaches little, so one row stands for several."""
 
@@ -74,7 +76,7 @@ def _testify(tallies: Array, crowd: Crowd, spans: Array, scratch: Scratch, rows:
         claim, height_km = claimed(tally)
         hearers = seat_hearers(panel, tally, crowd, spans, True)
         size = seat_silent(panel, hearers, tally, claim, crowd, spans, True)
-        shift = aim(panel, size, claim, height_km, crowd)
+        shift = min(aim(panel, size, claim, height_km, crowd), _WEAKEST_SHIFT)
         put(place, claim, 0.0, 0.0)
         fit(scratch, hearers, hearers, 1, height_km, shift, crowd)
         first = count
