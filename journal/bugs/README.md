@@ -140,6 +140,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [dismiss-erases-note](dismiss-erases-note.md): Dismissing an incident erased its note
 - [doubted-for-ever](doubted-for-ever.md): Two honest receivers stayed doubted for good
 - [draft-note-changes-aircraft](draft-note-changes-aircraft.md): A typed note moved to the next aircraft's page
+- [drag-off-loses-true-altitude](drag-off-loses-true-altitude.md): A level drag-off's track lost its true altitude for good
 - [drag-off-stays-clean](drag-off-stays-clean.md): Without clocks, a drag-off stayed clean beyond its resolution
 - [dropped-minus-sign](dropped-minus-sign.md): Three neighbouring sites without their minus sign convicted every aircraft that they heard
 - [duct-with-clocks](duct-with-clocks.md): Six clocks convicted an honest aircraft that they heard through a duct

@@ -33,6 +33,8 @@ When all step, no tie breaks. The calibrator saw a counter go back only if it fe
 
 The first row of the first table is now 10, as in 2335af33. Those are the frames of the moment before intake has adopted the step.
 
+An independent test of the core then found its twin for steps of 0.4 to 0.5 s: 197 messages had two `seq`s and 6,845 were dated early, against 7 and 11 in 2335af33. This cure gives 7 and 11 there too.
+
 **What failed.** Comparing with the last sample alone missed steps whose first frames had shown as lag: seed 342 misdated 4,147. Two marks, 2 s apart, are kept.
 Letting three stepped members void the bounds that give their group's level was far worse, with 1,011 judged twice in 70 worlds against 33. We take it that a slow feed's step, which comes seconds after the others', voided the level again.
 

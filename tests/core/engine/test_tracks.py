@@ -1,5 +1,7 @@
 """Aircraft with no fix or an incident are followed by arrival times alone."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -23,6 +25,7 @@ from tests.core.engine.stage import (
     passing_by,
 )
 from tests.core.engine.test_true_position import turning
+from tests.support.skies import distance_km
 
 TYPE_CODE_0 = unplaced_body(0, HEIGHT_M, 0)
 
@@ -202,6 +205,35 @@ def test_three_hearers_that_a_false_altitude_would_explain_do_not_move_the_aircr
     if points := stage.points():
         errors_m(points, truth)
     assert {change.confidence for change in stage.incidents} == {"unconfirmed"}
+
+
+def test_with_three_hearers_and_false_altitudes_95_in_100_points_are_inside_their_radius():
+    stage, sites = Jammed(), [near(-20, 5), near(0, -15), near(20, 10)]
+    stage.model = Model.blank(make_sites([*"abc"], *zip(*sites, strict=True), 100.0))
+    stage.trust_clocks()
+    truths = [passing_by(25 * np.cos(k), 25 * np.sin(k), 2 * k) for k in range(12)]
+    for (k, truth), t in product(enumerate(truths), np.arange(0, 200, 0.5)):
+        alt_m = max(HEIGHT_M - 60 * t, 4000)
+        stage.send(t, truth(t), truth(t), range(3), alt_m=alt_m, head=HEAD + k)
+    inside = []
+    for point in stage.points():
+        true = truths[int(point["aircraft"], 16) - HEAD % (1 << 24)](point["time"] - T0)
+        inside.append(distance_km(*true, point["lat"], point["lon"]) <= point["radius_km"])
+    assert np.mean(inside or [1]) >= 0.95
+
+
+def test_a_level_drag_off_has_its_altitude_once_no_height_explains_it():
+    stage, truth = Jammed(), passing_by(5, -18)
+    sites = [near(-20, 5), near(0, -15), near(20, 10), near(5, 25)]
+    stage.model = Model.blank(make_sites([*"abcd"], *zip(*sites, strict=True), 100.0))
+    stage.trust_clocks()
+    for k, turn in enumerate(np.arange(8) * np.pi / 4):
+        for t in np.arange(0, 200, 0.5):
+            km = 0.04 * max(t - 20, 0)
+            claim = passing_by(5 + km * np.cos(turn), -18 + km * np.sin(turn))
+            stage.send(t, claim(t), truth(t), range(4), head=HEAD + k)
+    last = [point["altitude_ft"] for point in stage.points() if point["time"] > T0 + 190]
+    assert len(last) > 60 and None not in last
 
 
 def test_points_end_with_the_loss_of_fix():

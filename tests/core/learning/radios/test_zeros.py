@@ -82,7 +82,7 @@ def test_counters_that_step_back_alike_get_new_zeros_and_move_no_other(feeds):
     assert Crowd().hears(10).hears(30, zeros=stepped).has(stepped)
 
 
-@pytest.mark.parametrize("step_s", [0.6, 2, 4])
+@pytest.mark.parametrize("step_s", [0.4, 0.6, 2, 4])
 @pytest.mark.parametrize("unseen", [[], [0, 1, 2, 3, 4]], ids=["by intake", "by some"])
 def test_counters_that_all_step_back_alike_get_new_zeros(step_s, unseen):
     crowd = Crowd().hears(10).hears(3, zeros=ZEROS + step_s, lag_s=only(unseen, step_s))

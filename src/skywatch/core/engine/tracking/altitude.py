@@ -3,6 +3,7 @@
 | it is not used | until |
 | --- | --- |
 | while it is low, has never changed, and follows no fix | it changes |
+| once a false one would explain a suspect's ranges | four ranges no longer say so |
 | once it leaps, or arrival times keep fitting another height far better | the track ends |
 """
 
@@ -30,7 +31,7 @@ _MOST_MISFIT, _LOUDEST_CHI2, _MISFIT_GAIN = 4.0, 20.0, 0.1
 @inner
 def note(belief: Belief, frame: Frame) -> None:
     """Height follows the altitude's changes."""
-    if math.isnan(frame.altitude_m) or belief.has_false_altitude or _may_be_stuck(belief, frame):
+    if math.isnan(frame.altitude_m) or is_doubted(belief) or _may_be_stuck(belief, frame):
         return
     climbed_m, step_s = frame.altitude_m - belief.altitude_m, frame.time - belief.altitude_time
     belief.altitude_m, belief.altitude_time = frame.altitude_m, frame.time
@@ -46,21 +47,34 @@ def note(belief: Belief, frame: Frame) -> None:
 @inner
 def weigh(belief: Belief, place: Point, ranges: Rows[Range], count: int, time: float) -> None:
     """Try it against a frame from near this place. That takes a range to spare."""
-    if count > 3 and sigma_m(belief, time) < ANY_SIGMA_M:
+    belief.has_spare_range = count > 3
+    if belief.has_spare_range and sigma_m(belief, time) < ANY_SIGMA_M:
         told_chi2 = _chi2_at(ranges, count, place, belief.altitude_m, sigma_m(belief, time))
         free_chi2 = _chi2_at(ranges, count, place, ANY_M, ANY_SIGMA_M)
         against = min(told_chi2 - free_chi2, _LOUDEST_CHI2) * (free_chi2 < 0.5 * told_chi2)
         belief.altitude_misfit += _MISFIT_GAIN * (against - belief.altitude_misfit)
         if belief.altitude_misfit > _MOST_MISFIT:
-            doubt(belief)
+            belief.has_false_altitude = True
+            _forget(belief)
 
 
 @inner
-def doubt(belief: Belief) -> None:
-    """It has been proved false, so the aircraft is found afresh without it."""
-    if not belief.has_false_altitude:
-        belief.has_false_altitude = True
-        belief.altitude_time = belief.flights[0].time = belief.flights[1].time = 0.0
+def suspect(belief: Belief, is_suspected: bool) -> None:
+    if is_suspected and not is_doubted(belief):
+        _forget(belief)
+    if is_suspected or belief.has_spare_range:
+        belief.has_suspect_altitude = is_suspected
+
+
+@inner
+def is_doubted(belief: Belief) -> bool:
+    return belief.has_false_altitude or belief.has_suspect_altitude
+
+
+@inner
+def _forget(belief: Belief) -> None:
+    """So the aircraft is found afresh without it."""
+    belief.altitude_time = belief.flights[0].time = belief.flights[1].time = 0.0
 
 
 @inner

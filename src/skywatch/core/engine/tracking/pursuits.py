@@ -13,7 +13,7 @@ from skywatch.core.engine.judging.timing.ranges import MAX_RANGES, RANGE
 from skywatch.core.engine.outcome import TRACK_POINT, TrackPoint, VerdictRow
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.records import NONE
-from skywatch.core.engine.tracking import gathering, pursuing, suspects
+from skywatch.core.engine.tracking import altitude, gathering, pursuing, suspects
 from skywatch.core.engine.tracking.flight import FLIGHT
 from skywatch.core.engine.tracking.records import (
     BELIEF,
@@ -71,7 +71,7 @@ def _pursue(
         if gathering.is_usable(copy, tick.clocks):
             added += not table[find(table, key_of(copy.head))].key
             pursuit = pursuing.pursuit_of(table, copy.head, tick.now)
-            if not (pursuit.belief.altitude_time or pursuit.belief.has_false_altitude):
+            if not (pursuit.belief.altitude_time or altitude.is_doubted(pursuit.belief)):
                 pursuit.belief.altitude_m = copy.last_altitude_m
                 pursuit.belief.altitude_time = copy.last_placed
             gathering.gather(pursuit, copy, tick.clocks)

@@ -96,6 +96,8 @@ class Belief(Row):
     first_altitude_m: Float32  # if it `has_given_altitude` that was too low to be used at once
     has_given_altitude: bool
     has_false_altitude: bool
+    has_suspect_altitude: bool  # a false one would have explained its arrival times
+    has_spare_range: bool  # its last frame had, so an altitude can be checked
     knows_side: bool  # other evidence has ruled out its mirror image
     refusals: Float64  # a fading count of the frames that did not fit
     discord: Float64  # the same of those with a range to spare, which outlasts its flights

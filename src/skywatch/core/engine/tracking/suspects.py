@@ -24,11 +24,10 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, slot: int, sky: Sky, tick: Tic
     if not pursuit.has_open_messages:
         pursuit.has_open_messages = True
         _gather_open_messages(pursuit, aircraft, sky, tick)
-    is_doubted = is_of_height(aircraft.incident.reason)
+    is_suspected = is_of_height(aircraft.incident.reason)
     for track in sky.tracks[slot]:
-        is_doubted |= height.is_suspected(track, verdict.time)
-    if is_doubted:
-        altitude.doubt(pursuit.belief)
+        is_suspected |= height.is_suspected(track, verdict.time)
+    altitude.suspect(pursuit.belief, is_suspected)
     believed = pursuing.belief_at(pursuit, verdict.time + _MISDATED_S, tick)
     judged, judged_m = (0.0, 0.0, 0.0), 1e3 * verdict.true_radius_km
     if not math.isnan(judged_m):
