@@ -14,7 +14,6 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | false alert | A coverage gap opened when all nearby traffic stopped at once. | |
 | order | Six of 57 million messages were against both orders, and five pairs in other runs. | [far apart](failing-over-far-apart.md); [losing a data centre](losing-a-data-centre.md) |
 | early | `lost` came 0.2 to 0.6 s early. | the same two |
-| routing | Four `suspect` verdicts went to the wrong operators. The check may have been at fault. | [starved feeders](bugs/starved-feeders-misdate.md) |
 | routing | Just after a reshard, 8 track points missed an incident's distant operator. | the run with healing and a reshard |
 | routing | An operator's export had two revisions that it was not sent. | |
 | status | A machine was healed while it was cut off. After the repair, statuses said on time for about 5 s before its backlog was judged. After another's cut, `partial` was off for 13 s. | the run with healing and a reshard; perhaps [this bug](bugs/healed-cut-says-on-time.md) |
