@@ -235,9 +235,12 @@ def lose(track: Record, time: float) -> None:
 
 @kernel
 def lose_stepped(tracks: Array, radios: Array, now: float) -> None:
-    """Give up the lines of counters that have just begun a new run."""
+    """Give up the lines of counters that have just begun a new run.
+
+    A second look's model also tells of runs that begin after its `now`.
+    """
     for row, radio in enumerate(radios[: len(tracks)]):
         track = tracks[row]
-        if track.island and max(now - _NEWS_S, track.since + _NEWS_S) < radio.zero_since:
+        if track.island and max(now - _NEWS_S, track.since + _NEWS_S) < radio.zero_since <= now:
             track.published_island = 0
             lose(track, radio.zero_since)
