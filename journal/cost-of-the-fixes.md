@@ -124,3 +124,14 @@ The size went from 10,049 to 10,211 bytes, and is 10,302 at a1ece42b. The rest i
 | of 30 attacks, alerted in 5 s | 26, 26, 27 | 27, 27, 28 |
 | honest verdicts clean | 86.1 to 86.2% | 86.1% |
 | wrong answers | none | none |
+
+The same again, after the later fixes:
+
+| | 2335af33 | 3b8f5384 |
+| --- | --- | --- |
+| cores | 2.57, 2.61, 2.58 | 2.59, 2.91, 2.64 |
+| memory, GiB | 3.67, 3.84, 3.76 | 4.06, 4.04, 4.06 |
+| verdict p99, s | 1.85, 1.85, 1.85 | 1.85, 1.86, 1.86 |
+| of 30 attacks, alerted in 5 s | 27, 27, 27 | 27, 28, 28 |
+| honest verdicts clean | 86.1 to 86.2% | 86.1% |
+| wrong answers | none | none |

@@ -18,6 +18,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [export-by-todays-region](export-by-todays-region.md): An operator's export had verdicts that it was never sent
+- [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
 - [false-altitude-is-clean](false-altitude-is-clean.md): A false altitude can be clean
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
@@ -171,7 +172,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [failed-disk-crashes-serve](failed-disk-crashes-serve.md): A machine that was healed for its failed disk ended its own `serve`
 - [failed-disk-never-healed](failed-disk-never-healed.md): A machine with a failed disk was never healed
 - [faint-aircraft-dates-end](faint-aircraft-dates-end.md): A faint aircraft's next position dated the end of a jam
-- [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
 - [far-bad-fix-convicts](far-bad-fix-convicts.md): One bad fix, far out, opened an incident if it waited in a backlog
 - [far-offset-not-surveyed](far-offset-not-surveyed.md): An offset that throws every claim far from the receivers went unalerted
 - [fast-spoof-never-alerted](fast-spoof-never-alerted.md): A claim that moved at 1,500 m/s was never alerted
@@ -244,6 +244,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [late-though-newest](late-though-newest.md): A message gets a late verdict though no later one has a seq
 - [late-turn-misdated](late-turn-misdated.md): A turning aircraft's late verdicts had the wrong `time`
 - [late-verdict-unrouted](late-verdict-unrouted.md): A late verdict with no position missed its aircraft's operator
+- [later-step-blinds-look](later-step-blinds-look.md): A second look lost its clocks to a step that was still to come
 - [layout-on-full-disk-stops-machine](layout-on-full-disk-stops-machine.md): A new layout stopped a machine whose disk was full
 - [leak-cure-holds-webhooks](leak-cure-holds-webhooks.md): The runbook's cure for a leaked folder left every webhook silent
 - [level-spoof-blamed-on-altitude](level-spoof-blamed-on-altitude.md): A level spoof was confirmed as a false altitude

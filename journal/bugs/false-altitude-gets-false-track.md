@@ -13,5 +13,6 @@ The aircraft had taught the clocks while their altitudes sank. An altitude that 
 We later exempted errors that wrong heights of sites could feign, so that the survey still sees those. tests/core/engine/test_false_altitudes.py has this world.
 
 **What is left.** With three hearers whose clocks are learned from twelve such aircraft among 32, an independent test had 136 of 617, 26 of 333 and none of 580 points outside their radius, none by three radii. With known clocks 95% are inside.
+Verdicts' true positions were 72 to 91% inside in four such worlds of eight. The worst is an expected failure in test_false_altitudes.py.
 
 Test: `test_three_hearers_that_a_false_altitude_would_explain_do_not_move_the_aircraft` in tests/core/engine/test_tracks.py.

@@ -14,9 +14,9 @@ def too_low_m(t):
 
 
 @cache
-def sinking():
-    sky = h.Sky(14, 400)
-    sky.add_receivers(4, 40)
+def sinking(seed=14, receivers=4):
+    sky = h.Sky(seed, 400)
+    sky.add_receivers(receivers, 40)
     sky.add_traffic(25, 120)
     random, victims = sky.random, []
     for _ in range(12):
@@ -26,8 +26,12 @@ def sinking():
     return h.score(sky), victims
 
 
-def test_true_positions_are_inside_their_radius():
-    result, victims = sinking()
+TOO_SURE = pytest.mark.xfail(reason="false-altitude-gets-false-track", strict=True)
+
+
+@pytest.mark.parametrize("world", [(), pytest.param((27, 3), marks=TOO_SURE)])
+def test_true_positions_are_inside_their_radius(world):
+    result, victims = sinking(*world)
     inside = [
         h.distance_km(row["sent"].lat, row["sent"].lon, row["true_lat"], row["true_lon"])
         <= row["true_radius_km"]
