@@ -236,6 +236,12 @@ def test_a_level_drag_off_has_its_altitude_once_no_height_explains_it():
     assert len(last) > 60 and None not in last
 
 
+def test_the_radius_allows_for_a_delay_that_all_feeds_share():
+    stage = Jammed()
+    stage.model.clocks["bias_m"] = 5
+    assert np.median(errors_m(stage.jam(0, 60, lambda t: cruise(t - 0.25)).points())) > 40
+
+
 def test_points_end_with_the_loss_of_fix():
     points = Jammed().fly(0, 10).jam(10, 30).fly(30, 50).points()
     assert T0 + 12 < points[0]["time"] < T0 + 15 and T0 + 28 < points[-1]["time"] < T0 + 31

@@ -31,6 +31,7 @@ _SETTLES_S = 2.0
 _EVERY_S = 1.0
 _SPEED_KNOWN_M_S = 25.0  # one sigma
 _ALTITUDE_STANDS_S = 10.0
+_MISDATED_S = 0.3  # clocks place a frame, but only its arrival dates it
 _BLANK = np.zeros(1, PURSUIT)
 
 
@@ -67,6 +68,9 @@ def make_point(pursuit: Pursuit, point: TrackPoint, tick: Tick) -> bool:
     belief = belief_at(pursuit, tick.issued, tick)
     flight = belief.flights[0]
     place, radius_m = beliefs.place_at(belief, flight.time)
+    east, north = flights.mean(flight, SPEED + EAST), flights.mean(flight, SPEED + NORTH)
+    speed_m_s, unsure_m_s = math.sqrt(east * east + north * north), flights.sigma(flight, SPEED)
+    radius_m = math.sqrt(radius_m * radius_m + (_MISDATED_S * speed_m_s) ** 2)
     is_news = flight.time > max(pursuit.told + 0.1 * _EVERY_S, tick.issued - OLDEST_S + 1e-3)
     if not (is_news and radius_m < WIDEST_M):
         return False
@@ -74,8 +78,6 @@ def make_point(pursuit: Pursuit, point: TrackPoint, tick: Tick) -> bool:
     pursuit.due = pursuit.beat
     point.time, point.radius_m = flight.time, radius_m
     point.lat, point.lon = to_lat_lon(place)
-    east, north = flights.mean(flight, SPEED + EAST), flights.mean(flight, SPEED + NORTH)
-    speed_m_s, unsure_m_s = math.sqrt(east * east + north * north), flights.sigma(flight, SPEED)
     point.speed_m_s = point.track_deg = point.altitude_m = math.nan
     if unsure_m_s < _SPEED_KNOWN_M_S and not belief.flights[1].time:
         point.speed_m_s = speed_m_s
