@@ -11,11 +11,9 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | no verdict | A change of engine left 11 runs of repeated bytes short of verdicts, and one pair misordered, in 9 million messages. | [a rolling upgrade](rolling-upgrades.md) at peak |
 | no alert | A spoof that was heard only by receivers enrolled during a cut had no alert. | |
 | false alert | One false incident in 7,015 flight-hours. | `benchmarks/detection.py dead-calibrators`, seed 91000 |
-| false alert | A coverage gap opened when all nearby traffic stopped at once. | |
 | order | Six of 57 million messages were against both orders, and five pairs in other runs. | [far apart](failing-over-far-apart.md); [losing a data centre](losing-a-data-centre.md) |
 | early | `lost` came 0.2 to 0.6 s early. | the same two |
 | routing | Just after a reshard, 8 track points missed an incident's distant operator. | the run with healing and a reshard |
 | routing | An operator's export had two revisions that it was not sent. | |
 | status | A machine was healed while it was cut off. After the repair, statuses said on time for about 5 s before its backlog was judged. After another's cut, `partial` was off for 13 s. | the run with healing and a reshard; perhaps [this bug](bugs/healed-cut-says-on-time.md) |
-| status | Gap notices go on saying `: ok` while both calibrators are paused, though no gap can then be found. | `/v1/coverage/notices`, in a pause of 30 s |
 | late | `delayed` lasted 21.3 s after a storage outage, where 20 is promised. Why all three standbys take over after one is not known either. | [second copies](second-copies.md); [cheap lateness](cheap-lateness.md) |

@@ -10,14 +10,12 @@ One file for each: how it showed, its cause, and what was tried.
 - [choked-feed-adds-a-repeat](choked-feed-adds-a-repeat.md): A feed on a choked line gives repeated bytes a verdict too many
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
 - [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened, and no old gaps
-- [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forgot who was listening, and who was counted
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
 - [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
-- [export-by-todays-region](export-by-todays-region.md): An operator's export had verdicts that it was never sent
 - [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
 - [false-altitude-is-clean](false-altitude-is-clean.md): A false altitude can be clean
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
@@ -123,6 +121,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [console-never-loads-region](console-never-loads-region.md): The console never opened if its region took over 2.5 s to download
 - [copy-exports-the-original](copy-exports-the-original.md): A command for a copy of an `up` folder reached the running original
 - [copy-status-is-the-originals](copy-status-is-the-originals.md): `status` and `start` for a copied folder still reached the original
+- [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forgot who was listening, and who was counted
 - [crash-amid-new-log-locks-gate](crash-amid-new-log-locks-gate.md): A crash of all machines while a log was being created left the gate shut
 - [cut-off-behind-proxy-keeps-feeders](cut-off-behind-proxy-keeps-feeders.md): A machine that was cut off behind a TCP proxy kept its feeders
 - [cut-off-machine-removed-unasked](cut-off-machine-removed-unasked.md): `machines remove` and `replace` gave up, unasked, all that a cut-off machine held
@@ -164,6 +163,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [evidence-omits-late-verdicts](evidence-omits-late-verdicts.md): An incident that late verdicts opened had evidence without its spoof
 - [exact-exponents-refused](exact-exponents-refused.md): `score` refused exact numbers with an exponent as rounded
 - [exchange-halves-feeds](exchange-halves-feeds.md): Exchanging machines halved a large cluster's feed addresses
+- [export-by-todays-region](export-by-todays-region.md): An operator's export had verdicts that it was never sent
 - [export-merges-sendings](export-merges-sendings.md): Export merged two sendings that a receiver with no counter heard at different levels
 - [export-undercounts-period](export-undercounts-period.md): After idle months, an export could take far more memory than stated
 - [export-waits-for-added-machine](export-waits-for-added-machine.md): With one of three disks full, `export` failed between `machines add` and the new machine's start
@@ -198,6 +198,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [full-disk-stops-feeder](full-disk-stops-feeder.md): A full disk put `skywatch feed` in a crash loop
 - [full-ingest-stops-reading](full-ingest-stops-reading.md): A cut-off ingest node stopped reading after six minutes, with room on its disk
 - [gap-card-overstates](gap-card-overstates.md): A gap's card overstated it, and its alarm vanished unseen
+- [gap-notices-ok-without-map](gap-notices-ok-without-map.md): The stream of gaps said `: ok` while no gap could be found
 - [gate-votes-away-writes](gate-votes-away-writes.md): An old disk could win the gate's tie-break
 - [gateway-backlog-floods-links](gateway-backlog-floods-links.md): Gateways that were far behind downloaded their backlog many times over
 - [geojson-after-close](geojson-after-close.md): A closed event's GeoJSON had honest positions as its claims

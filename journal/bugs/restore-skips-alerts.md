@@ -49,6 +49,7 @@ a program that has not connected since such a restore must be reset by hand.
 
 An independent check saw eight incidents closed twice after restores. A cluster's own log never does that: a dispatcher drops a closing of what is not open. But a restored cluster closes what its backup left open,
 though the old one may have done so since. The backup is the same if the old cluster died first, and then silence would leave the incident open for ever. So the repeat is the safe answer.
+`test_what_the_backup_left_open_is_closed_whatever_the_old_cluster_said` stages two such worlds.
 
 **The cost.** `seq` no longer fits 32 bits on a restored cluster.
 

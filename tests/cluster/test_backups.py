@@ -83,6 +83,7 @@ def test_every_field_of_the_registry_is_restored():
         layout=layout,
         listed={"r0": b"row"},
         restored=True,
+        earlier_regions=[[Operator("east", pack_region({}))]],
         ever_enrolled=[b"withdrawn"],
         owners={"r0": Owner(b"key", 1.0, True, 1.0)},
         invitations=[Invitation(b"code", "club", 2, 9.0)],
@@ -90,7 +91,7 @@ def test_every_field_of_the_registry_is_restored():
     )
     assert all(getattr(everything, field.name) for field in fields(Change))
     registry.apply(everything)
-    restored.apply(_whole(registry, layout))
+    restored.apply(_whole(registry, layout, everything.earlier_regions))
     assert vars(restored) == vars(registry)
 
 

@@ -43,14 +43,7 @@ class Role(StrEnum):
     ARCHIVER = "archiver"
 
 
-_KEEPING_FILES: Final = (
-    Role.STORAGE,
-    Role.ARCHIVER,
-    Role.INGEST,
-    Role.GATEWAY,
-    Role.SCORER,
-    Role.CALIBRATOR,
-)
+_KEEPING_FILES: Final = (Role.STORAGE, Role.ARCHIVER, Role.INGEST, Role.GATEWAY, Role.SCORER)
 
 
 class Machine(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -200,9 +200,15 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     restored: bool | None = None  # see `Registry.restored`
     predecessors: list[Predecessor] = []
     ever_enrolled: list[bytes] = []  # see `Registry.ever_enrolled`; only a restore needs it
+    earlier_regions: list[list[Operator]] = []  # how they changed before a restore, oldest first
     owners: dict[str, Owner] = {}  # by receiver's id
     invitations: list[Invitation] = []
     author: Author | None = None  # for the audit log; earlier releases saved none
+
+    @property
+    def operator_changes(self) -> list[list[Operator]]:
+        """All that this entry stands for, oldest first."""
+        return [each for each in (*self.earlier_regions, self.operators) if each]
 
 
 def uuid_digest(uuid: str) -> bytes:

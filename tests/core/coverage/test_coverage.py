@@ -1,4 +1,3 @@
-import os
 from functools import partial
 
 import numpy as np
@@ -8,10 +7,10 @@ from skywatch.core.coverage.grades import Grade
 from skywatch.core.coverage.roll import ROUND_S, Roll
 from skywatch.core.engine.engine import Engine
 from skywatch.core.model.radios import RadioState
-from skywatch.live.learning.surveyor import load_roll, save_roll
+from skywatch.live.learning.surveyor import recall_roll, save_roll
 from tests.core.coverage.country import EVERYONE, LAT, LON, NOBODY, Country, beyond, grades_at
 from tests.core.engine.stage import T0, Stage, cruise
-from tests.support.damage import DAMAGES
+from tests.storage.log.fake import simulate
 
 
 def test_coverage_needs_no_traffic_and_reaches_further_out_higher_up():
@@ -80,25 +79,33 @@ def test_no_map_shows_a_lone_receiver_or_where_in_its_square_any_stands():
     assert np.array_equal(moved.grades, Country().after(few).grades)
 
 
-NO_FOLDER = pytest.mark.xfail(reason="coverage-gaps-wrong", strict=True, raises=AssertionError)
-
-
 @pytest.mark.parametrize(
-    ("down_s", "harm", "grade"),
-    [
-        (60, None, Grade.LOST),
-        (3600, None, Grade.BLIND),
-        *((60, d, Grade.BLIND) for d in DAMAGES),
-        pytest.param(60, os.unlink, Grade.LOST, marks=NO_FOLDER),
-    ],
+    ("down_s", "grade"), [(0, Grade.LOST), (60, Grade.LOST), (1800, Grade.BLIND)]
 )
-def test_receivers_that_go_while_the_calibrators_restart_are_missed(tmp_path, down_s, harm, grade):
-    country, left = Country(), beyond(200, 50, 10)
-    country.after(EVERYONE)
-    for restart in range(2):
-        save_roll(path := tmp_path / f"roll-{restart}", country.roll, 0.0)
-        if harm:
-            harm(path)
-        load_roll(path, (country := Country()).roll, down_s)
-        assert Grade.LOST not in country.after(left, rounds=1).grades
-    assert grades_at(country.after(left), 50, 10)[0] == grade
+def test_receivers_that_go_while_the_calibrators_are_replaced_are_missed(down_s, grade):
+    async def scenario(world):
+        country, left = Country(), beyond(200, 50, 10)
+        country.after(EVERYONE)
+        for old, new in "ab", "bc":
+            await save_roll(await world.store(old).ledger("listeners"), country.roll, 0.0)
+            country, ledger = Country(), await world.store(new).ledger("listeners")
+            assert Grade.LOST not in country.after(left, rounds=1).grades
+            await recall_roll(ledger, country.roll, lambda: down_s)
+        assert grades_at(country.after(left), 50, 10)[0] == grade
+
+    simulate(scenario, 0)
+
+
+@pytest.mark.parametrize("behind_hub", [False, True])
+def test_a_sky_that_empties_at_once_cannot_be_told_from_receivers_that_go_deaf(behind_hub):
+    """Nor, behind a hub, from those that have gone: it shows only the ones that are sending."""
+    emptied, deaf = Stage().fly(0, 45), Stage().fly(0, 45).fly(45, 70, by=())
+    engine, roll = Engine(), Roll()
+    everyone = np.ones(len(deaf.model.clocks), bool)
+    for (now, batch), (_, same) in zip(deaf.batches(), emptied.batches(), strict=True):
+        assert np.array_equal(batch.receptions, same.receptions)
+        roll.observe(engine.tick(batch, deaf.model, now, now)[1].prompt.messages)
+        if not now % ROUND_S:
+            sending = everyone & (now <= T0 + 45)
+            roll.call(deaf.model, sending, sending if behind_hub else everyone)
+    assert Grade.LOST in roll.coverage(deaf.model, now).grades

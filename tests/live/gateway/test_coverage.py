@@ -2,9 +2,7 @@
 
 import asyncio
 import contextlib
-import os
 import time
-from pathlib import Path
 
 import h3
 import pytest
@@ -12,6 +10,7 @@ import shapely
 
 from skywatch.base import hexagons
 from skywatch.client import Client
+from skywatch.cluster.logs import LISTENERS
 from skywatch.core.coverage import roll
 from skywatch.live.gateway import coverage, geojson
 from skywatch.live.ingest import peers
@@ -26,15 +25,13 @@ class Network:
     """A real surveyor, and the reports of an ingest node that has the receivers in `sending`."""
 
     @classmethod
-    async def start(cls, rig, gateway, monkeypatch):
+    async def start(cls, rig, gateway, monkeypatch, sending=EVERYONE):
         warm()
         monkeypatch.setattr(roll, "ROUND_S", 0.3)
         network, country = cls(), Country()
-        network.sending, node = EVERYONE, await make_node(rig.store, rig.layout, time.time)
+        network.sending, node = sending, await make_node(rig.store, rig.layout, time.time)
         node.facts["duty"] = "active"
-        rig.create_task(
-            map_coverage(node, country.roll, lambda: country.model, Path(os.devnull, "roll"))
-        )
+        network.mapping = rig.create_task(map_coverage(node, country.roll, lambda: country.model))
         network.reporting = rig.create_task(network._report(rig.store.bus))
         await until(lambda: gateway.app[coverage.NEWEST].data)
         return network
@@ -76,6 +73,32 @@ async def test_an_operator_gets_its_own_cells_and_never_a_stale_map(rig, monkeyp
             await asyncio.sleep(0.2)
     assert (answer["delayed"], answer["areas"]) == (True, [])
     assert (await api.ask("get", "/v1/coverage/gaps"))["gaps"] == []
+
+
+async def test_only_the_stream_of_gaps_stalls_while_no_map_is_made(rig, monkeypatch):
+    gateway = await rig.gateway()
+    network = await Network.start(rig, gateway, monkeypatch)
+
+    async def comes_to_say(name, comment):
+        async with asyncio.timeout(WAIT_S), gateway.get(f"/v1/{name}") as reply:
+            await reply.content.readuntil(comment)
+
+    await comes_to_say("coverage/notices", b": ok")
+    network.reporting.cancel()
+    monkeypatch.setattr(coverage, "STANDS_S", 1.0)
+    await comes_to_say("coverage/notices", b": stalled")
+    await comes_to_say("notices", b": ok")
+
+
+async def test_a_surveyor_on_a_new_machine_misses_those_who_went_before_it_came(rig, monkeypatch):
+    gateway, ledger = await rig.gateway(), await rig.store.ledger(LISTENERS)
+    first = await Network.start(rig, gateway, monkeypatch)
+    await asyncio.wait_for(ledger.get(1), WAIT_S)
+    first.mapping.cancel()
+    first.reporting.cancel()
+    stream = await Stream.open(gateway, "coverage/notices")
+    await Network.start(rig, gateway, monkeypatch, beyond(200, *WEST))
+    assert (await stream.next("gap")).data["state"] == "opened"
 
 
 async def test_a_gap_is_told_once_through_a_change_of_dispatcher(rig, monkeypatch):

@@ -7,10 +7,18 @@ import pytest
 import shapely
 from msgspec.structs import replace
 
-from skywatch.cluster.registry import Operator, pack_region
+from skywatch.base.packing import pack, unpack
+from skywatch.cluster.backups.folder import SavedLogs
+from skywatch.cluster.backups.restore import WAITING, load_if_waiting
+from skywatch.cluster.config import Config
+from skywatch.cluster.logs import REGISTRY
+from skywatch.cluster.planning.plan import plan
+from skywatch.cluster.registry import FORMAT, Change, Operator, Webhook, pack_region
 from skywatch.formats.tick import Terms
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.gateway.past_regions import PastRegions
+from tests.cluster.test_plan import machines
+from tests.storage.log.fake import simulate
 
 
 def operator(name, west):
@@ -20,9 +28,9 @@ def operator(name, west):
 OTHER, BEFORE, AFTER = operator("other", 0), operator("us", 0), operator("us", 5)
 
 
-async def exported(changes, routed_under):
+async def exported(changes, routed_under, past=None):
     """Each tick has a row at longitude 0.5, and one at 5.5."""
-    past, ticks = PastRegions("us"), range(1, len(routed_under) + 1)
+    past, ticks = past or PastRegions("us"), range(1, len(routed_under) + 1)
     for change in changes:
         past.note(change)
 
@@ -51,6 +59,24 @@ async def test_ticks_that_name_no_regions_go_by_the_first():
     assert await exported([[BEFORE], [AFTER]], [None, [AFTER]]) == [(1, 0.5), (2, 5.5)]
 
 
-@pytest.mark.xfail(strict=True, reason="export-by-todays-region")
-async def test_a_restore_remembers_the_regions_from_before_its_backup():
-    assert await exported([[AFTER]], [[BEFORE], [AFTER]]) == [(1, 0.5), (2, 5.5)]
+@pytest.mark.parametrize("restores", [1, 2])
+def test_a_restore_remembers_the_regions_from_before_its_backup(tmp_path, restores):
+    hooked = replace(BEFORE, webhooks=(Webhook("https://example.org", "an old secret"),))
+    first = Change(layout=plan(machines(3), 10), operators=[OTHER])
+    changes = first, Change(operators=[hooked]), Change(operators=[AFTER])
+    entries = [pack(FORMAT, each) for each in changes]
+
+    async def restore(world):
+        with SavedLogs.writing(tmp_path / WAITING, "old") as saved:
+            saved.add_log(REGISTRY, True)
+            for number, entry in enumerate(entries, 1):
+                saved.add(REGISTRY, number, entry)
+        config = Config(folder=tmp_path, layout=plan(machines(3), 10), password="")
+        await load_if_waiting(config, store := world.store("a"))
+        entries[:] = [(await (await store.ledger(REGISTRY)).get(1)).data]
+        past, routed = await PastRegions.read(store, "us", 1), [[OTHER, BEFORE], [OTHER, AFTER]]
+        assert await exported([], [[OTHER], *routed], past) == [(2, 0.5), (3, 5.5)]
+
+    for seed in range(restores):
+        simulate(restore, seed)
+    assert "old secret" not in str(unpack(FORMAT, entries[0], Change))

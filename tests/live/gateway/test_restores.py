@@ -10,8 +10,8 @@ from skywatch.cluster import edits
 from skywatch.live.gateway import sending
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.index import Index
-from tests.live.delivery.outcomes import change
-from tests.live.gateway.rig import Stream, until
+from tests.live.delivery.outcomes import WEST, change
+from tests.live.gateway.rig import Rig, Stream, until
 from tests.live.gateway.test_resuming import status_of
 from tests.live.gateway.test_streams import open_incidents
 
@@ -67,6 +67,22 @@ async def test_an_old_clusters_number_is_taken_before_the_new_one_has_any_alert(
     waiting = await Stream.open(gateway, "alerts", 6)
     await two_alerts(rig, gateway, 1, LEAP + 2)
     assert (await waiting.next("alert")).data["seq"] == LEAP + 1
+
+
+@pytest.mark.parametrize("forgotten", [(1, "closed"), (2, "opened")])
+async def test_what_the_backup_left_open_is_closed_whatever_the_old_cluster_said(rig, forgotten):
+    """Both worlds leave the same backup and cursor, and in one the closing is still owed."""
+    async with Rig.running() as old:
+        for address, state in (1, "opened"), forgotten:
+            await old.shards[0].say(changes=[change(address, state, WEST)])
+        _, cursor = await seqs_after(await old.gateway(), 0, 2)
+    await rig.shards[0].say(changes=[opened := change(1, "opened", WEST)])
+    gateway = await rig.gateway()
+    assert (await seqs_after(gateway, 0, 1), cursor) == ([1], 2)
+    await restore(rig, gateway, LEAP)
+    await rig.shards[0].say(changes=[change(1, "closed", WEST)])
+    alert = (await (await Stream.open(gateway, "alerts", cursor)).next("alert")).data
+    assert (alert["incident"], alert["state"]) == (opened.incident, "closed")
 
 
 async def test_an_ack_of_an_old_clusters_number_passes_no_new_alert(rig):

@@ -15,7 +15,7 @@ from typing import Final
 
 import structlog
 
-from skywatch.base.packing import pack
+from skywatch.base.packing import pack, unpack
 from skywatch.base.private import copy_folder
 from skywatch.cluster import edits, logs
 from skywatch.cluster.access import StoredRegistry, administrator
@@ -25,7 +25,7 @@ from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, SavedLogs
 from skywatch.cluster.backups.sealing import Rewrite, unlock
 from skywatch.cluster.config import Config, Layout, Role
 from skywatch.cluster.ownership import confirm_data
-from skywatch.cluster.registry import FORMAT, Author, Change, Registry
+from skywatch.cluster.registry import FORMAT, Author, Change, Operator, Registry
 from skywatch.storage.log import Conflict, Store
 
 WAITING: Final = "to-restore"
@@ -73,11 +73,13 @@ async def load_if_waiting(config: Config, store: Store) -> None:
         with SavedLogs.reading(folder) as saved:
             others = (name for name in saved.logs() if name != logs.REGISTRY)
             await asyncio.gather(*(_load_log(store, saved, name) for name in others))
-            await _keep_audit_of_registry(store, saved)
+            entries = [saved.get(logs.REGISTRY, number) for number in saved.span(logs.REGISTRY)]
+            await _keep_audit_of_registry(store, saved, entries)
             registry = saved.registry()
             leap_to = end_of_leap(registry.seq_floor, time.time())
             registry.apply(edits.succeed(registry, saved.span(logs.ALERTS).stop - 1, leap_to))
-            await ledger.append(pack(FORMAT, _whole(registry, config.layout)), after=0)
+            whole = _whole(registry, config.layout, _regions_in(entries))
+            await ledger.append(pack(FORMAT, whole), after=0)
     await asyncio.to_thread(shutil.rmtree, folder)
 
 
@@ -109,15 +111,26 @@ async def _load_log(store: Store, saved: SavedLogs, name: str) -> None:
         writer.fenced = True  # so that this process does not go on placing its lanes' leaders
 
 
-async def _keep_audit_of_registry(store: Store, saved: SavedLogs) -> None:
+async def _keep_audit_of_registry(store: Store, saved: SavedLogs, entries: list[bytes]) -> None:
     """Its entries are about to become one, which names none of their authors."""
-    records = records_of(saved.get(logs.REGISTRY, number) for number in saved.span(logs.REGISTRY))
-    entry, ledger = pack(audit.FORMAT, [*records]), await store.ledger(logs.AUDIT)
+    entry, ledger = pack(audit.FORMAT, [*records_of(entries)]), await store.ledger(logs.AUDIT)
     with contextlib.suppress(Conflict):  # an interrupted start has done it
         await ledger.append(entry, after=saved.span(logs.AUDIT).stop - 1)
 
 
-def _whole(registry: Registry, layout: Layout) -> Change:
+def _regions_in(entries: list[bytes]) -> list[list[Operator]]:
+    """Exports go by the regions of the time. Old webhooks are left out, with their secrets."""
+    last, changes = dict[str, Operator](), []
+    for entry in entries:
+        for operators in unpack(FORMAT, entry, Change).operator_changes:
+            bare = (Operator(each.id, each.region, revoked=each.revoked) for each in operators)
+            if changed := [each for each in bare if each != last.get(each.id)]:
+                last |= {each.id: each for each in changed}
+                changes.append(changed)
+    return changes
+
+
+def _whole(registry: Registry, layout: Layout, earlier_regions: list[list[Operator]]) -> Change:
     return Change(
         receivers=dict(enumerate(registry.receivers)),
         hubs=list(registry.hubs.values()),
@@ -130,6 +143,7 @@ def _whole(registry: Registry, layout: Layout) -> Change:
         layout=layout,
         listed=registry.listed,
         ever_enrolled=sorted(registry.ever_enrolled),
+        earlier_regions=earlier_regions,
         restored=True,
         predecessors=registry.predecessors,
     )

@@ -35,18 +35,18 @@ class Roll:
         self._round = 0
         self._last: Array = np.zeros(0, _ROUNDS)  # by receiver: the round in which it last was so
         self._places: deque[Array] = deque(maxlen=1024)  # `observe` may be in another thread
-        self._recalled: Array = np.zeros(0)
+        self._recalled: Array = np.zeros(0)  # when an earlier roll counted each, in our rounds
 
     def absences_s(self) -> Array:
         """For how long each receiver has not been listening."""
         counted = self._last["counted"].copy()
-        earlier = -self._recalled[: len(counted)] / ROUND_S
+        earlier = self._recalled[: len(counted)]
         counted[: len(earlier)] = np.maximum(counted[: len(earlier)], earlier)
         return np.asarray(ROUND_S * (self._round - counted))
 
     def recall(self, absences_s: Array) -> None:
-        """Before the first round, take over those of an earlier roll."""
-        self._recalled = absences_s
+        """Take over those of an earlier roll."""
+        self._recalled = self._round - np.maximum(absences_s / ROUND_S, 1)
 
     def observe(self, messages: Array) -> None:
         """Note where aircraft are, from SAMPLE rows."""

@@ -22,6 +22,7 @@ class Source(NamedTuple):
     kind: bytes  # of its events
     last: Callable[[str], int]  # an operator's last `seq`
     after: Callable[[str, int], Coroutine[Any, Any, Sequence[Numbered]]]
+    has_stalled: Callable[[], bool] = lambda: False  # for a cause that spares alerts
 
 
 class AlertStream:
@@ -52,7 +53,7 @@ class AlertStream:
         if deliveries or self._seq >= self._source.last(self._operator):
             self._served_at = now
         waiting = now - self._served_at > FETCH_S or behind_s > DELAYED_S
-        stalled = waiting or gateway.alerts_delayed()
+        stalled = waiting or gateway.alerts_delayed() or self._source.has_stalled()
         start, self._start = self._start, b""
         comment = STALLED if stalled else OK
         return b"".join([comment, start, b"\n", *map(self._event, deliveries)])

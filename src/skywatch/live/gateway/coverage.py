@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import math
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any, Final
 
 import numpy as np
@@ -26,15 +26,21 @@ _decoded = functools.lru_cache(maxsize=1)(decode_coverage)
 class Newest:
     """The last map that came. It is decoded only if somebody asks."""
 
-    def __init__(self) -> None:
+    def __init__(self, now: Callable[[], float]) -> None:
         self.data, self.came = b"", -math.inf
+        self._now, self._awaited_since = now, now()
+
+    def is_overdue(self) -> bool:
+        """Then no gap can be found."""
+        return max(self.came, self._awaited_since) < self._now() - STANDS_S
 
 
 NEWEST = web.AppKey("coverage", Newest)
 
 
 async def keep(app: web.Application) -> AsyncIterator[None]:
-    node, newest = app[GATEWAY].node, Newest()
+    node = app[GATEWAY].node
+    newest = Newest(node.now)
 
     async def follow() -> None:
         async with node.store.bus.subscribe(SUBJECT) as inbox:

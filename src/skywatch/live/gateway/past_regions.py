@@ -21,7 +21,7 @@ _NOWHERE: Final = b""
 class PastRegions:
     """A tick names the regions that routed it by a digest, and the registry's log has them all.
 
-    One from before that log, or from a release that named none, goes by the log's first regions.
+    If an earlier release named none, or forgot them in a restore, it goes by the first.
     """
 
     def __init__(self, operator: str) -> None:
@@ -34,7 +34,7 @@ class PastRegions:
     async def read(cls, store: Store, operator: str, version: int) -> Self:
         past = cls(operator)
         async for entry in (await store.ledger(REGISTRY)).read(1, version):
-            if operators := unpack(FORMAT, entry.data, Change).operators:
+            for operators in unpack(FORMAT, entry.data, Change).operator_changes:
                 past.note(operators)
         return past
 

@@ -3,13 +3,13 @@
 import contextlib
 import re
 from functools import partial
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
-from skywatch.live.delivery.saved import SavedNotices
 from skywatch.live.gateway.alerts import AlertStream, Source
+from skywatch.live.gateway.coverage import NEWEST
 from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.gateway import GATEWAY, bearer, json_response, read_body
 from skywatch.live.gateway.index import INDEX
@@ -55,26 +55,26 @@ async def alerts(request: web.Request) -> web.StreamResponse:
 
 @routes.get("/v1/notices", allow_head=False)
 async def notices(request: web.Request) -> web.StreamResponse:
-    return await _notices(request, b"area_event", request.app[GATEWAY].alerts.events)
+    saved = request.app[GATEWAY].alerts.events
+    return await _notices(request, Source(b"area_event", saved.last, saved.after))
 
 
 @routes.get("/v1/coverage/notices", allow_head=False)
 async def gaps(request: web.Request) -> web.StreamResponse:
-    return await _notices(request, b"gap", request.app[GATEWAY].alerts.gaps)
+    saved, newest_map = request.app[GATEWAY].alerts.gaps, request.app[NEWEST]
+    return await _notices(request, Source(b"gap", saved.last, saved.after, newest_map.is_overdue))
 
 
-async def _notices(
-    request: web.Request, kind: bytes, saved: SavedNotices[Any]
-) -> web.StreamResponse:
+async def _notices(request: web.Request, source: Source) -> web.StreamResponse:
     operator, event_id = await stream_operator(request), _last_seq(request, "a notice's")
     gateway = request.app[GATEWAY]
-    stream = AlertStream(gateway, Source(kind, saved.last, saved.after), operator)
+    stream = AlertStream(gateway, source, operator)
 
     async def settle() -> None:
-        known = max(saved.last(operator), floor := gateway.node.registry.seq_floor)
+        known = max(source.last(operator), floor := gateway.node.registry.seq_floor)
         if not event_id or int(event_id) > known:
             await gateway.alerts.catch_up()
-        last = saved.last(operator)
+        last = source.last(operator)
         if (seq := int(event_id or last)) > max(last, floor):
             raise web.HTTPBadRequest(
                 text=f"there is no notice {seq}; this operator's last is {last}"

@@ -65,8 +65,7 @@ async def run(node: Node) -> None:
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(student.follow_cells())
         tasks.create_task(student.attend())
-        kept = node.data_dir / "roll"
-        tasks.create_task(surveyor.map_coverage(node, student.roll, lambda: student.model, kept))
+        tasks.create_task(surveyor.map_coverage(node, student.roll, lambda: student.model))
         tasks.create_task(student.desk.answer())
         tasks.create_task(student.desk.end_probations())
         node.ready()

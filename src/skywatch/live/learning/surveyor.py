@@ -1,13 +1,12 @@
 """Maps coverage beside the calibrator, which has the newest model and a standby that is as ready.
 
 The map is not saved. It goes by the bus to the gateways and the dispatcher, every few seconds.
-Who was listening is kept in the node's folder, so that a restart does not hide their loss.
+Who was listening is kept in a ledger, so that no restart or new machine hides their loss.
 """
 
 import asyncio
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from pathlib import Path
 
 import numpy as np
 import zstandard
@@ -15,15 +14,17 @@ import zstandard
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
-from skywatch.base.private import write_private
+from skywatch.cluster.logs import LISTENERS
 from skywatch.cluster.node import Node
 from skywatch.core.coverage import roll
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.formats.coverage import SUBJECT, encode_coverage
 from skywatch.live.ingest import peers
+from skywatch.storage.log import Ledger
 
 _FORMAT = "roll/1"
+_TRIM_ENTRIES = 100
 
 
 def warm() -> None:
@@ -32,25 +33,37 @@ def warm() -> None:
     warming.coverage(model, 0.0)
 
 
-def save_roll(path: Path, listeners: roll.Roll, now: float) -> None:
-    data = pack(_FORMAT, (now, listeners.absences_s()))
-    with suppress(OSError):  # a bad disk must not stop the map
-        write_private(path, zstandard.ZstdCompressor(write_checksum=True).compress(data))
+async def map_coverage(node: Node, listeners: roll.Roll, newest: Callable[[], Model]) -> None:
+    """The map never waits for the ledger."""
+    mapped = asyncio.Event()
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(_keep_roll(node, listeners, mapped))
+        await _take_rounds(node, listeners, newest, mapped)
 
 
-def load_roll(path: Path, listeners: roll.Roll, now: float) -> None:
-    with suppress(OSError, FormatError, zstandard.ZstdError):
-        data = zstandard.ZstdDecompressor().decompressobj().decompress(path.read_bytes())
-        saved, absences_s = unpack(_FORMAT, data, tuple[float, Array])
-        listeners.recall(absences_s + max(now - saved, 0.0))
+async def recall_roll(ledger: Ledger, listeners: roll.Roll, now: Callable[[], float]) -> None:
+    if entry := await ledger.latest():
+        saved, absences_s = unpack(_FORMAT, zstandard.decompress(entry.data), tuple[float, Array])
+        listeners.recall(absences_s + max(now() - saved, 0.0))
 
 
-async def map_coverage(
-    node: Node, listeners: roll.Roll, newest: Callable[[], Model], path: Path
+async def save_roll(ledger: Ledger, listeners: roll.Roll, now: float) -> None:
+    number = await ledger.append(zstandard.compress(pack(_FORMAT, (now, listeners.absences_s()))))
+    if number % _TRIM_ENTRIES == 0:
+        await ledger.trim(number)
+
+
+async def _keep_roll(node: Node, listeners: roll.Roll, mapped: asyncio.Event) -> None:
+    ledger = await node.store.ledger(LISTENERS)
+    await recall_roll(ledger, listeners, node.now)
+    while await mapped.wait():
+        mapped.clear()
+        await save_roll(ledger, listeners, node.now())
+
+
+async def _take_rounds(
+    node: Node, listeners: roll.Roll, newest: Callable[[], Model], mapped: asyncio.Event
 ) -> None:
-    """`path` is where the roll is kept."""
-    await asyncio.to_thread(load_roll, path, listeners, node.now())
-
     def take_round(model: Model, reports: list[peers.Report]) -> bytes:
         count = len(model.sites.ids)
         sending = _any((r.connected if r.hearing is None else r.hearing for r in reports), count)
@@ -70,7 +83,7 @@ async def map_coverage(
                 data = await asyncio.to_thread(take_round, newest(), reports)
                 if data:
                     await node.store.bus.publish(SUBJECT, data)
-                await asyncio.to_thread(save_roll, path, listeners, node.now())
+                    mapped.set()
 
 
 def _any(bits: Iterable[Array | None], count: int) -> Array:
