@@ -25,7 +25,7 @@ from skywatch.history.archive.past import History
 from skywatch.history.models.parts import Models
 from skywatch.history.replay.choosing import sample
 from skywatch.history.replay.running import replay
-from skywatch.live.scoring import checkpoints
+from skywatch.live.scoring import checkpoints, recovery
 from skywatch.live.scoring import standby as standby_module
 from skywatch.live.scoring import state as state_module
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS
@@ -590,6 +590,27 @@ def test_a_reshard_holds_no_verdict_while_the_new_scorers_start(calm):
 
     cluster = simulate(scenario, 4)
     assert longest_pause_s(cluster.ticks() + cluster.ticks(0, 1), 15) < 5
+    assert first_verdicts(cluster) == first_verdicts(calm)
+
+
+def test_a_generation_that_never_ticked_is_sealed_however_slowly_it_loads(calm, monkeypatch):
+    async def begin_slowly(store, shard, counts, begin=recovery.begin):
+        await asyncio.sleep({1: 3, 2: shard.index}.get(shard.generation, 0))  # and out of step
+        return await begin(store, shard, counts)
+
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(20)
+        cluster.layout = with_shards(cluster.layout, 1)
+        cluster.reshard(3)
+        await asyncio.sleep(20)
+        assert all(cluster.ticks(shard, 2) for shard in range(3))
+        await cluster.settle()
+        await check_replay(cluster)
+        return cluster
+
+    monkeypatch.setattr(recovery, "begin", begin_slowly)
+    check_promises(cluster := simulate(scenario, 4))
     assert first_verdicts(cluster) == first_verdicts(calm)
 
 

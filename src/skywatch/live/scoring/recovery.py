@@ -74,20 +74,25 @@ async def _input_between(
 
 
 async def _seal(store: Store, shard: Shard, counts: Sequence[int]) -> int:
-    """End an old shard's log, unless another new shard has. Returns the seal's number."""
-    log = await store.log(shard.log)
+    """End an old shard's log, unless another new shard has. Returns the seal's number.
+
+    Nothing slow may come between taking over and sealing, or rivals fence each other for ever.
+    """
+    log, at_start = await store.log(shard.log), None
     while True:
         latest = await log.latest()
         if latest and decode_progress(latest.data).successors:
             return latest.number
+        if not (latest or at_start):
+            start = await begin(store, shard, counts)
+            bookmark = await save(store, shard, start, fresh=True)
+            at_start = msgspec.structs.replace(start.progress, checkpoint=bookmark)
         with suppress(Fenced):
             writer = await log.take_over()
+            progress = at_start
             if writer.last:
                 progress = decode_progress((await log.get(writer.last)).data)
-            else:
-                start = await begin(store, shard, counts)
-                bookmark = await save(store, shard, start, fresh=True)
-                progress = msgspec.structs.replace(start.progress, checkpoint=bookmark)
+            assert progress
             if not progress.successors:
                 await writer.append(_seal_after(progress, counts[shard.generation + 1]))
             writer.fenced = True
