@@ -55,6 +55,11 @@ async def test_a_reused_id_has_nothing_from_its_predecessors_region():
     assert await exported(changes, [[BEFORE], [AFTER]]) == [(2, 5.5)]
 
 
+async def test_a_revocation_that_is_undone_costs_only_the_time_between():
+    changes = [[BEFORE], [OTHER], [replace(BEFORE, revoked=True)], [BEFORE]]
+    assert await exported(changes, [[BEFORE], [OTHER], [OTHER, BEFORE]]) == [(1, 0.5), (3, 0.5)]
+
+
 async def test_ticks_that_name_no_regions_go_by_the_first():
     assert await exported([[BEFORE], [AFTER]], [None, [AFTER]]) == [(1, 0.5), (2, 5.5)]
 

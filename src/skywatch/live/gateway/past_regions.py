@@ -29,6 +29,7 @@ class PastRegions:
         self._regions = {_NOWHERE: Regions([])}  # each that it has had, by that region's digest
         self._digests: dict[str, bytes] = {}  # of every operator's region, after the last change
         self._had: dict[bytes, bytes] = {}  # its region's digest, by that of all; oldest first
+        self._revoked_with: bytes | None = None  # its region's digest, while it is revoked
 
     @classmethod
     async def read(cls, store: Store, operator: str, version: int) -> Self:
@@ -43,11 +44,16 @@ class PastRegions:
             self._digests[each.id] = digest = digest_of(each.region)
             if each.revoked:
                 del self._digests[each.id]
-                if each.id == self._operator:  # whoever gets the id next may be somebody else
-                    self._had = dict.fromkeys(self._had, _NOWHERE)
-            elif each.id == self._operator and digest not in self._regions:
-                self._regions[digest] = Regions([each])
+            if each.id == self._operator:
+                self._note_own(each, digest)
         self._had[digest_of_all(self._digests)] = self._digests.get(self._operator, _NOWHERE)
+
+    def _note_own(self, operator: Operator, digest: bytes) -> None:
+        if self._revoked_with not in (None, digest):  # earlier releases gave its id to another
+            self._had = dict.fromkeys(self._had, _NOWHERE)
+        self._revoked_with = digest if operator.revoked else None
+        if digest not in self._regions:
+            self._regions[digest] = Regions([operator])
 
     async def own(self, log: Past, table: pa.Table) -> pa.Table:
         """Of verdicts or track points from that shard's log."""
