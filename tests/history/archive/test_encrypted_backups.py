@@ -2,13 +2,17 @@
 
 import asyncio
 import shutil
+from unittest.mock import patch
 
 import pytest
 
 from skywatch.base.errors import FormatError, InputError
 from skywatch.cluster.backups.folder import LOGS_FILE, SavedLogs
-from skywatch.history.backups.places import Backup
+from skywatch.history.backups import making
+from skywatch.history.backups.making import copy_cluster
+from skywatch.history.backups.places import Backup, opened, updating
 from skywatch.history.backups.taking import take
+from tests.history.archive.stores import PLACE, Died
 from tests.history.archive.test_backing_up import back_up, flip_a_bit
 from tests.history.archive.test_sealing import add_webhook
 
@@ -41,6 +45,27 @@ def test_it_restores_as_a_plain_one_does_and_holds_none_of_that_in_clear(run, tm
     stored = b"".join(files_in(tmp_path / "backup").values())
     samples = [data[len(data) // 2 :][:150] for data in restored.values() if len(data) > 16]
     assert not [sample for sample in samples if sample in stored]
+
+
+@pytest.mark.parametrize("in_store", [False, True])
+def test_a_first_run_that_fails_leaves_the_place_encrypted(run, store, tmp_path, in_store):
+    place = PLACE if in_store else tmp_path / "backup"
+
+    async def update(rig, **how):
+        with updating(place, tmp_path) as backup:
+            await copy_cluster(
+                rig.config, rig.store, backup._replace(named_key=tmp_path / "key", **how)
+            )
+
+    async def story(rig):
+        await add_webhook(rig)
+        with patch.object(making, "_copy_logs", side_effect=Died), pytest.raises(Died):
+            await update(rig, encrypt=True)
+        await update(rig)
+
+    run(story)
+    with opened(place, tmp_path) as backup, pytest.raises(InputError, match="is encrypted"):
+        take(backup._replace(named_key=tmp_path / "lost"), tmp_path / "new")
 
 
 def test_no_other_key_reads_it_or_writes_over_it(run, tmp_path):

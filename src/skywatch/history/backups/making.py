@@ -38,10 +38,13 @@ async def copy_cluster(
     config: Config, store: Store, backup: Backup, registry: Registry | None = None
 ) -> None:
     """Only what the backup lacks, or holds damaged, is copied."""
-    form = ENCRYPTED_FORMAT if backup.encrypt else FORMAT
+    is_marked = await asyncio.to_thread(backup.is_marked_encrypted)
+    form = ENCRYPTED_FORMAT if backup.encrypt or is_marked else FORMAT
     with SavedLogs.writing(backup.folder, config.layout.cluster_id, form) as saved:
         if backup.encrypt and not saved.is_encrypted():
             raise InputError("that backup was begun without --encrypt: back up to a new place")
+        if backup.encrypt and backup.key_file and not is_marked:
+            await asyncio.to_thread(backup.mark_encrypted)
         unlock(saved, backup.key_file)
         earlier, seal = saved.spans(), sealing(saved, backup.key_file)
         for _ in range(ROUNDS):

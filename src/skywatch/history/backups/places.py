@@ -17,17 +17,17 @@ from typing import Final, NamedTuple
 
 from skywatch.base.errors import FormatError, InputError, SkywatchError
 from skywatch.base.locks import locked
-from skywatch.base.private import sync
+from skywatch.base.private import sync, write_private
 from skywatch.cluster.backups.cipher import Cipher
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, LOGS_FILE, SavedLogs
 from skywatch.cluster.registry import ObjectStore
 from skywatch.history.archive.bucket import Bucket, Upload
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.manifest import File, Manifest, Part, encode_manifest
-from skywatch.history.archive.shelf import Shelf
+from skywatch.history.archive.shelf import Shelf, put
 from skywatch.history.backups.encrypted import EncryptedShelf
 
-_ROOT, _LOGS = "backup", "logs"
+_ROOT, _LOGS, _ENCRYPTED = "backup", "logs", "encrypted"
 _PIECE_BYTES: Final = 32 << 20
 _SCRATCH: Final = ".skywatch-backup-"
 
@@ -54,6 +54,18 @@ class Backup(NamedTuple):
                 f"{self.named_key} is inside the backup, where it would protect nothing"
             )
         return self.named_key or beside
+
+    def is_marked_encrypted(self) -> bool:
+        return bool(
+            self.bucket.finished(_ENCRYPTED) if self.bucket else (self.home / _ENCRYPTED).exists()
+        )
+
+    def mark_encrypted(self) -> None:
+        """Its logs say so too, but only once a run has finished."""
+        if self.bucket:
+            put(self.bucket, _ENCRYPTED, Manifest([]), str.encode)
+        else:
+            write_private(self.home / _ENCRYPTED, b"")
 
     def archive(self, cluster_id: str, cipher: Cipher | None = None) -> Shelf:
         folder = Folder(self.home / ARCHIVE_FOLDER)
