@@ -226,6 +226,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [incident-stale-when-cut-off](incident-stale-when-cut-off.md): An out-of-date incident came with no `delayed`
 - [inherited-zero-outlives-counter](inherited-zero-outlives-counter.md): After a restart of everything, old zeros made every feed seem hours behind
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
+- [interrupted-encrypt-goes-plain](interrupted-encrypt-goes-plain.md): If the first `backup --encrypt` was interrupted, the next run made a plain backup
 - [jam-hides-lost-coverage](jam-hides-lost-coverage.md): Under a jam or a wide spoof, receivers that fell silent opened no gap
 - [jammed-aircraft-vanish](jammed-aircraft-vanish.md): Jammed aircraft vanished
 - [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius
@@ -475,11 +476,13 @@ One file for each: how it showed, its cause, and what was tried.
 - [two-connections-lose](two-connections-lose.md): Two connections could lose receptions
 - [two-exports-hang](two-exports-hang.md): Of two exports of a stopped folder, one hung for good
 - [two-feeders-hide-spoof](two-feeders-hide-spoof.md): Feeders that report false positions can hide a thinly heard jump
+- [two-reshards-livelock](two-reshards-livelock.md): Two reshards close together stopped all verdicts for good
 - [two-rotations-shut-out](two-rotations-shut-out.md): Two rotations that overlapped shut a machine out
 - [two-stalls-undate-feeds](two-stalls-undate-feeds.md): After two stalls close together, feeds with no counter counted as a backlog for good
 - [two-streams-say-live](two-streams-say-live.md): A client that follows both streams says "live" while its alerts are stalled
 - [type-code-clears-incident](type-code-clears-incident.md): A few frames of type code 18 cleared a 5 km incident
 - [undated-backlog-takes-seq](undated-backlog-takes-seq.md): An undated backlog's old message took the next seq
+- [undone-revocation-empties-export](undone-revocation-empties-export.md): After a revocation was undone, the operator's exports of its past were empty
 - [uneven-connections-double](uneven-connections-double.md): With no counter, a slower second connection doubled the receptions of repeated bytes
 - [unheard-jam-is-ended](unheard-jam-is-ended.md): A jam whose receivers dropped out was declared ended
 - [unknown-uuid-refused-unproved](unknown-uuid-refused-unproved.md): A node with no majority refused a newly enrolled feeder unread

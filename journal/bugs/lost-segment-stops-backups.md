@@ -11,6 +11,8 @@ Found by an independent test of the operator's tools. One bit flipped in a durab
 **What an independent test of the fix found.** One damaged file of tracks took 81,778 sound receptions with it, since a part was kept only whole. Tables that stand alone now go alone.
 And a folder copied from an encrypted backup, as the runbook then advised, passed for a sound and empty segment, so exports lacked a fifth of their rows with exit 0. Its wrapping manifest now fits no segment.
 
-**Cost.** Receptions and their verdicts are encoded against each other, so losing either file gives up both. The retention never thins what is left. If a segment's index is what was lost, a search by time that happens to probe it still fails.
+Calling it thinned had two more faults. The retention passed over what was left, so its manifest now also says `given_up`. And with its index lost, any search by time that probed it failed, however far off its goal. Searches now step over it.
+
+**Cost.** Receptions and their verdicts are encoded against each other, so losing either file gives up both.
 
 **Tests.** tests/history/archive/test_giving_up.py.

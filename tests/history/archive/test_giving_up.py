@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.registry import Change, Settings
 from skywatch.history.archive import export
+from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.giving_up import give_up
 from skywatch.history.backups.making import copy_cluster
 from skywatch.history.backups.places import Backup
@@ -50,12 +51,17 @@ def test_status_backups_and_the_retention_carry_on(run, tmp_path, harm):
         await asyncio.sleep(30)
         assert not rig.problems() and bool(left.parts) == (harm is spoil_verdicts)
         assert 0 < await count_verdicts(rig) < len(rig.written_verdicts("shard-0-0"))
+        log = await rig.history().log("shard-0-0")
+        tick = rig.segments()[1].ends["shard-0-0"] + 1
+        assert await log.first_issued((await log.progress_at(tick)).issued) == tick
         await copy_cluster(rig.config, rig.store, backup, rig.registry)
         take(backup, tmp_path / "restored")
         rig.registry.apply(Change(settings=Settings(retention_days=1)))
         rig.skipped_s = 3 * 86_400
         await asyncio.sleep(200)
         assert all(rig.thinned("b")[:6])
+        thinned = Folder(rig.folder("b")).manifest(rig.segments()[1].name)
+        assert thinned.has_expired and (thinned.files != left.files or not left.files)
 
     run(story)
 

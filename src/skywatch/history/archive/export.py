@@ -25,7 +25,6 @@ from skywatch.history.archive.tables.parts import decode_part, decode_verdicts
 from skywatch.history.archive.trimming import shards_of
 from skywatch.history.archive.twins import SAME_WITHIN_S
 from skywatch.storage.log import Store
-from skywatch.storage.log.search import bisect_numbers
 
 _GAP_S: Final = 10.0  # between two verdicts in an area, over which the aircraft is taken to stay
 
@@ -172,12 +171,9 @@ async def issued_in(log: Past, first: int, last: int, period: Period) -> tuple[i
     """Those of these entries of a shard's log that were issued in the period."""
 
     async def first_from(time: float) -> int:
-        async def reached(number: int) -> bool:
-            return (await log.progress_at(number)).issued >= time
-
         if math.isinf(time):
             return first if time < 0 else last + 1
-        return await bisect_numbers(first, last, reached)
+        return await log.bisect(first, last, lambda summary: summary.progress.issued >= time)
 
     return await first_from(period.since), await first_from(period.until) - 1
 

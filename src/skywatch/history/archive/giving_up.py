@@ -35,7 +35,7 @@ async def give_up(config: Config, store: Store, registry: Registry, name: str) -
             f"{min(silent)} does not answer, and may have segment {name}: start it, or remove it"
         )
     remainders = (_remainder(each, sound.keys()) for each in manifests)
-    left = max(remainders, key=_size, default=Manifest([], thinned=True))
+    left = max(remainders, key=_size, default=Manifest([], thinned=True, given_up=True))
     shelf, contents = _shelf(config, registry), {file.name: sound[file] for file in left.files}
     await asyncio.to_thread(put, shelf, shelf.name_of(segment), left, contents.__getitem__)
     return left
@@ -59,7 +59,7 @@ def _remainder(manifest: Manifest, sound: Container[File]) -> Manifest:
             tables &= _SELF_CONTAINED
         if files := {table: file for table, file in part.files.items() if table in tables}:
             parts.append(replace(part, files=files))
-    return Manifest(parts, True, manifest.suspects)
+    return Manifest(parts, True, manifest.suspects, given_up=not manifest.has_expired)
 
 
 def _size(manifest: Manifest) -> int:

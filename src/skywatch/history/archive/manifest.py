@@ -55,6 +55,11 @@ class Manifest(msgspec.Struct, frozen=True):
     thinned: bool = False  # only what incidents need is left
     suspects: list[int] = []  # the aircraft with a verdict in it that belongs to an incident
     format: Literal["archive/1", "archive/2", "archive/3"] = "archive/3"
+    given_up: bool = False  # it is `thinned` only by damage, so the retention has yet to see to it
+
+    @property
+    def has_expired(self) -> bool:
+        return self.thinned and not self.given_up
 
     @property
     def files(self) -> list[File]:

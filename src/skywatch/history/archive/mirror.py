@@ -255,7 +255,7 @@ class Mirror:
 
     async def _thin(self, segment: Segment, anchor: Segment) -> None:
         async with self.lock(segment):
-            if not (await self._for_old.manifest(segment)).thinned:
+            if not (await self._for_old.manifest(segment)).has_expired:
                 from skywatch.history.archive import retention  # with the encoder, which is large
 
                 thinner = retention.Thinner(self._node, self._catalogue, self._for_old)

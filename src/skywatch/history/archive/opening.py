@@ -17,7 +17,7 @@ from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import RECEPTION, SQUITTER, UPTIME, Batch
 from skywatch.history.archive.blocks import reaching_before
 from skywatch.history.archive.catalogue import Catalogue, Segment
-from skywatch.history.archive.manifest import OTHER_FRAMES, Part
+from skywatch.history.archive.manifest import OTHER_FRAMES, Manifest, Part
 from skywatch.history.archive.sources import Fetched, Sources
 from skywatch.history.archive.tables.contents import Contents
 from skywatch.history.archive.tables.entries import Row, span_of
@@ -155,7 +155,7 @@ class Archive:
         catalogue = await Catalogue.open(self._store)
 
         async def is_whole(number: int) -> bool:
-            return not await self._is_thinned(number)
+            return not (await self._manifest(number)).has_expired
 
         newest = await catalogue.newest()
         if not newest.archived or await is_whole(1):
@@ -173,15 +173,15 @@ class Archive:
             segment = await self._segment(number)
             if anchor and anchor.is_independent_of(segment.ends):
                 break
-            if number <= newest.archived and await self._is_thinned(number):
+            if number <= newest.archived and (await self._manifest(number)).thinned:
                 return False
             if (segment.anchor or later.anchors_before) and segment.ends.get(log, 0) < first:
                 anchor = anchor or segment
             later = segment
         return True
 
-    async def _is_thinned(self, number: int) -> bool:
-        return (await self._sources.manifest(await self._segment(number))).thinned
+    async def _manifest(self, number: int) -> Manifest:
+        return await self._sources.manifest(await self._segment(number))
 
     async def _holding(self, log: str, first: int, last: int) -> int:
         """The number of the segment before the one that has entry `first`."""

@@ -102,6 +102,24 @@ class Past:
             self._summaries[number] = await _first(self.summaries(number, number))
         return self._summaries[number]
 
+    async def summary_from(self, number: int) -> Summary:
+        """Of that entry, or of the next that is left if its segment was given up."""
+        while True:
+            try:
+                return await self.summary_at(number)
+            except Trimmed as lost:
+                number = lost.first
+
+    async def bisect(self, first: int, last: int, holds: Callable[[Summary], bool]) -> int:
+        """The first of those entries from which this holds, or `last + 1`. It skips lost ones."""
+
+        async def reached(number: int) -> bool:
+            return holds(await self.summary_from(number))
+
+        if (found := await bisect_numbers(first, last, reached)) > last:
+            return found
+        return min((await self.summary_from(found)).number, last + 1)
+
     async def progress_at(self, number: int) -> Progress:
         return (await self.summary_at(number)).progress
 
@@ -177,13 +195,9 @@ class Past:
 
     async def first_where(self, holds: Callable[[Summary], bool]) -> int:
         """A shard log's first entry from which this holds, or else the one after the last."""
-
-        async def reached(number: int) -> bool:
-            return holds(await self.summary_at(number))
-
         kept, last = max(await self._log.first(), 1), await self.last_hint()
-        first = await bisect_numbers(kept, last, reached)  # the log is quicker than the archive
-        return await bisect_numbers(1, kept - 1, reached) if first == kept else first
+        first = await self.bisect(kept, last, holds)  # the log is quicker than the archive
+        return await self.bisect(1, kept - 1, holds) if first == kept else first
 
     def _rows(self, opened: Opened, numbers: range) -> Iterator[Row]:
         for number in numbers:

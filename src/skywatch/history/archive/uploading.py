@@ -186,7 +186,7 @@ class Uploader:
             manifest, files = await thinner.thin(segment, anchor)
             await in_thread(put, bucket, bucket.name_of(segment), manifest, files.__getitem__)
 
-        await self._see_to(segment.number, lambda manifest: manifest.thinned, thin)
+        await self._see_to(segment.number, lambda manifest: manifest.has_expired, thin)
 
     async def _see_to(
         self,

@@ -19,7 +19,7 @@ from skywatch.cluster.logs import Shard
 from skywatch.core.engine.sharding import shard_of
 from skywatch.formats.tick import Bookmark
 from skywatch.history.archive.past import History, Past
-from skywatch.storage.log.search import bisect_numbers
+from skywatch.history.archive.tables.entries import Summary
 
 STRETCHES: Final = 10
 """A sample comes from about this many random stretches of the logs, however long those are."""
@@ -113,16 +113,16 @@ async def _ticks_by_engine(log: Past) -> dict[str, range]:
     """Roughly: where an upgrade was undone for a while, a range has some of another's ticks."""
     found, first, last = {}, 1, await log.last_hint()
     while first <= last:
-        if (summary := await log.summary_at(first)).progress.successors:
+        if (summary := await log.summary_from(first)).progress.successors:
             break  # a seal, which no engine decided
         engine = summary.engine
-        end = await bisect_numbers(first, last, partial(_is_later_than, engine, log))
+        end = await log.bisect(first, last, partial(_is_later_than, engine))
         found[engine], first = range(first, end), end
     return found
 
 
-async def _is_later_than(engine: str, log: Past, tick: int) -> bool:
-    return int((await log.summary_at(tick)).engine) > int(engine)
+def _is_later_than(engine: str, summary: Summary) -> bool:
+    return int(summary.engine) > int(engine)
 
 
 def _shards(counts: Sequence[int]) -> list[Shard]:
