@@ -4,7 +4,6 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 
 | kind | what was seen | where |
 | --- | --- | --- |
-| loss | A healed machine's return closed plain feeders' only connections. 22 receptions were lost as they redialled. | |
 | loss | A feeder wrote 15 copies to neither of its two connections, in the second in which one of them moved. Both nodes may have closed them at once. | a run with kills, cuts, healing and a reshard |
 | loss, perhaps the feeder's | 713 frames were written to neither connection, in four gaps of up to 2 s. One build's load dropped 830 of 60 million in every run. 16 recorded rows seemed never to have been sent. | [far apart](failing-over-far-apart.md); [cost by role](cost-by-role.md); [seed 77305](fault-checks.md) |
 | no verdict | One message of 400,000 after all scorers paused, and one of 237,000 in an overloaded `world`. With no fault, one verdict of 4 million never reached its operator, nor one `lost` of 785. | [growth](growth-runs.md); the last two at peak, on an independent simulator |
@@ -15,5 +14,4 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | early | `lost` came 0.2 to 0.6 s early. | the same two |
 | routing | Just after a reshard, 8 track points missed an incident's distant operator. | the run with healing and a reshard |
 | routing | An operator's export had two revisions that it was not sent. | |
-| status | A machine was healed while it was cut off. After the repair, statuses said on time for about 5 s before its backlog was judged. After another's cut, `partial` was off for 13 s. | the run with healing and a reshard; perhaps [this bug](bugs/healed-cut-says-on-time.md) |
 | late | `delayed` lasted 21.3 s after a storage outage, where 20 is promised. Why all three standbys take over after one is not known either. | [second copies](second-copies.md); [cheap lateness](cheap-lateness.md) |

@@ -206,6 +206,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [good-clocks-rejected](good-clocks-rejected.md): Intake took a queue for a bad counter, and a counter's step for lag
 - [group-teaches-its-spoof](group-teaches-its-spoof.md): A close group taught its spoof to the clocks, and was then clean 150 km out
 - [healed-pause-loses](healed-pause-loses.md): A machine that was paused until it was healed lost all that its feeders sent meanwhile
+- [healed-return-closes-feeders](healed-return-closes-feeders.md): A healed machine's return closed its feeders' only connections
 - [height-misread](height-misread.md): A height of 1,200 was saved as 1.2 m
 - [hidden-tab-alarms-late](hidden-tab-alarms-late.md): A console in a background tab counted an alarm up to a minute late
 - [history-half-told](history-half-told.md): A dated search gave other facts about one incident

@@ -164,6 +164,11 @@ class Layout(msgspec.Struct, frozen=True):
         """Lost ones too."""
         return [*dict.fromkeys([*self.machines, *(each.machine for each in self.lost.values())])]
 
+    @property
+    def lent_nodes(self) -> list[NodeSpec]:
+        """Those that lost machines will get back."""
+        return [node for lost in self.lost.values() for node in lost.nodes]
+
     def machine(self, name: str) -> Machine:
         for machine in self.known_machines:
             if machine.name == name:

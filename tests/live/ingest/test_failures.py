@@ -8,7 +8,10 @@ import time
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
+from skywatch.cluster.config import Lost
+from skywatch.cluster.registry import Change
 from skywatch.live.ingest import door
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.holding import Holding
@@ -22,6 +25,32 @@ from tests.support.cluster import uuid_of
 async def depose(rig):
     """As the node that stands in for a healed machine does."""
     await (await rig.world.store("b").log("receptions-0")).take_over()
+
+
+@pytest.mark.parametrize("learns", ["at once", "by asking", "only after the return"])
+async def test_a_healed_machines_node_keeps_its_feeders_until_it_has_its_log_back(learns):
+    async with Rig() as rig:
+        layout = rig.config.layout
+        lost = replace(layout, version=2, lost={"a": Lost(layout.machine("a"), rig.specs)})
+        loss, comeback = Change(layout=lost), Change(layout=replace(layout, version=3))
+        reader, writer = await rig.connect("r0")
+        writer.write(messages([0]))
+        await until(lambda: rig.serials(0))
+        await depose(rig)
+        rig.registry.unread = [loss, comeback] if learns == "only after the return" else [loss]
+        if learns == "at once":
+            await rig.registry.confirm()
+        for serial in range(1, 40):
+            writer.write(messages([serial]))
+            await asyncio.sleep(0.1)
+            if serial == 20 and rig.registry.layout is lost:
+                assert rig.serials(0) == [0] and Holding(rig.nodes[0].data_dir).numbers()
+                rig.registry.apply(comeback)
+        assert not reader.at_eof()
+        await until(lambda: not rig.nodes[0].problems())
+        writer.close()
+    assert sorted(rig.serials(0)) == list(range(40))
+    assert_chained(rig)
 
 
 @pytest.mark.parametrize("is_told_to_stop", [False, True])

@@ -144,7 +144,7 @@ def with_loss(layout: Layout, name: str, dead: Collection[str] = ()) -> Layout:
 
     Its ingest nodes' heirs take no feeders, so their logs go on naming what its disk holds.
     """
-    borrowed = {node.name for node in _reserved(layout)}
+    borrowed = {node.name for node in layout.lent_nodes}
     own = [node for node in layout.nodes if node.machine == name and node.name not in borrowed]
     lost = layout.lost | {name: Lost(layout.machine(name), own)}
     return _with_heirs(replace(layout, lost=lost), name, dead, 0)
@@ -172,7 +172,7 @@ def without_machine(layout: Layout, name: str) -> Layout:
 
 
 def _with_heirs(layout: Layout, name: str, dead: Collection[str], most_feeds: int) -> Layout:
-    leaving, borrowed = layout.workers(name), {node.name for node in _reserved(layout)}
+    leaving, borrowed = layout.workers(name), {node.name for node in layout.lent_nodes}
     others = [node for node in layout.nodes if node not in leaving]
     alive = {machine.name for machine in staying(layout)} - {name, *dead}
     avoided = dead if len(alive) >= 2 else ()  # or a pair's heir would have nowhere to go
@@ -193,11 +193,7 @@ def _spread(layout: Layout) -> Layout:
 
 
 def _placer(layout: Layout, nodes: Sequence[NodeSpec], barred: Collection[str]) -> Placer:
-    return Placer(layout.known_machines, nodes, {*barred, *layout.lost}, _reserved(layout))
-
-
-def _reserved(layout: Layout) -> list[NodeSpec]:
-    return [node for lost in layout.lost.values() for node in lost.nodes]
+    return Placer(layout.known_machines, nodes, {*barred, *layout.lost}, layout.lent_nodes)
 
 
 def _next(layout: Layout, **changed: Any) -> Layout:

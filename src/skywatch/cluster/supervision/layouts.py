@@ -57,7 +57,7 @@ async def _run_layout(
     supervisor, changed = survey.supervisor, asyncio.Event()
     if supervisor.adopt(registry.layout):
         return
-    await supervisor.shed()
+    await supervisor.shed(is_fit=not survey.disk.has_failed)
     await supervisor.redirect_storage()
     registry.on_change(lambda _change: changed.set())
     async with asyncio.TaskGroup() as tasks:

@@ -30,6 +30,7 @@ class Supervisor:
         self._saved = config
         self._started_on: dict[str, Layout] = {}
         self._retiring: list[asyncio.Task[None]] = []
+        self._given_up: set[str] = set()  # were down while the layout had them elsewhere
 
     def start_role(self, role: Role) -> None:
         for node in self.config.local_nodes:
@@ -47,6 +48,8 @@ class Supervisor:
             raise SkywatchError(f"{self.config.machine} has been removed or replaced")
         write_as(layout)
         self.config = replace(self.config, layout=layout)
+        down = (name for name, child in self.children.items() if child.pid is None)
+        self._given_up.update(name for name in down if not self._is_local(name))
         self.save()
         return True
 
@@ -59,23 +62,33 @@ class Supervisor:
         except OSError as error:
             _log.error("cannot save the new layout", error=str(error))
 
-    async def shed(self) -> None:
+    async def shed(self, *, is_fit: bool = True) -> None:
         """Stop the nodes that now run elsewhere, and replace the scorers of old shards.
 
         Those are not waited for, since a writer goes on until a new one has ended its shard.
+        A lost machine that `is_fit` will soon be taken back, so it keeps its feeders meanwhile.
         """
         for name, layout in [*self._started_on.items()]:
             is_scorer = layout.node(name).role is Role.SCORER
             if is_scorer and layout.generation < self.config.layout.generation:
                 del self._started_on[name]
                 self._retiring.append(asyncio.create_task(self.children.pop(name).stop()))
-        local = {(node.name, node.machine) for node in self.config.local_nodes}
-        old = [
-            n for n, known in self._started_on.items() if (n, known.node(n).machine) not in local
-        ]
+        old = [name for name in self._started_on if not self._stays(name, is_fit)]
         await asyncio.gather(*map(self._remove, old))
         self.start_role(Role.SCORER)
         await self.forget_moved_replicas()
+
+    def _stays(self, name: str, is_fit: bool) -> bool:
+        if name in self._given_up:
+            return False
+        spec = self._started_on[name].node(name)
+        has_feeders = "feed" in spec.ports and self.children[name].is_running()
+        is_due_back = bool(self.config.machine) and is_fit and spec in self.config.layout.lent_nodes
+        return self._is_local(name) or (has_feeders and is_due_back)
+
+    def _is_local(self, name: str) -> bool:
+        machine = self._started_on[name].node(name).machine
+        return any((node.name, node.machine) == (name, machine) for node in self.config.local_nodes)
 
     async def forget_moved_replicas(self) -> None:
         """A lost machine is dropped once three others have each. It returns as a new server."""
@@ -89,7 +102,7 @@ class Supervisor:
 
     def _delete_moved_replicas(self) -> None:
         config = self.config
-        for node in (node for lost in config.layout.lost.values() for node in lost.nodes):
+        for node in config.layout.lent_nodes:
             is_dropped = node.role is Role.STORAGE and node not in config.layout.nodes
             if is_dropped and config.machine in (None, node.machine):
                 Disk(config.folder / config.data / node.name).forget_replicas()
@@ -126,6 +139,7 @@ class Supervisor:
     async def _remove(self, name: str) -> None:
         await self.children[name].stop()
         del self.children[name], self._started_on[name]
+        self._given_up.discard(name)
 
     def _start(self, name: str) -> None:
         layout = self._started_on[name] = self.config.layout
@@ -139,6 +153,9 @@ class Supervisor:
 
     def _restarts(self, name: str) -> bool:
         """A storage node that its keeper stopped, to mend it, did not die: it always comes back."""
+        if name in self._started_on and not self._is_local(name):
+            self._given_up.add(name)
+            return False
         specs = (node for node in self.config.local_nodes if node.name == name)
         for data_dir in filter(None, map(self.config.data_dir, specs)):
             with contextlib.suppress(OSError):

@@ -53,7 +53,8 @@ from skywatch.live.ingest.sieve import Sieve
 from skywatch.live.ingest.slices import SliceServer
 from skywatch.live.ingest.spools import Spools
 from skywatch.live.ingest.sweep import Feeders
-from skywatch.storage.log import Inbox, Writer
+from skywatch.live.ingest.tenure import Tenure
+from skywatch.storage.log import Fenced, Inbox, Writer
 
 TICK_S: Final = 0.2
 """Every node's entries end at whole multiples of this. The limits below count ticks, not seconds,
@@ -105,13 +106,17 @@ def warm() -> None:
     sieve.sift(batch, 1.0, TICK_S, None)
 
 
-async def run(node: Node) -> None:
+async def _take_over(node: Node) -> tuple[Writer, Header]:
+    """Also gives the last entry's header."""
     log = await node.store.log(reception_log(node.spec.index))
     writer = await log.take_over()
-    if writer.last:
-        last = decode_header((await log.get(writer.last)).data)
-    else:
-        last = Header(0.0, 0.0, first_id_of(node.spec.index), 0)
+    if not writer.last:
+        return writer, Header(0.0, 0.0, first_id_of(node.spec.index), 0)
+    return writer, decode_header((await log.get(writer.last)).data)
+
+
+async def run(node: Node) -> None:
+    writer, last = await _take_over(node)
     bus = node.store.bus
     async with bus.subscribe(peers.SUBJECT) as reports, subscribe_to_headway(bus) as headway:
         await _Ingest(node, writer, last, Headroom(headway)).run(reports)
@@ -124,12 +129,12 @@ class _Ingest:
         self._cutter = Cutter(node.spec.index, node.registry.row_behind)
         self._gossip = Gossip(node.spec.index, node.domain, self._feeders, self._cutter)
         self._slices = SliceServer(node.store, node.spec.index, node.machine, writer.last)
-        outlet = Outlet(self._commit, self._slices.publish_watermark)
+        outlet = Outlet(self._commit, self._publish_watermark)
         self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
         self._recorder.stands_in = not node.spec.ports
         self._sieve = self._recorder.sieve
         self._courier = Courier(node.store.bus, node.spec.index, self._sieve, self._machine_of)
-        self._lease = Lease(node, lambda: -math.inf)
+        self._lease, self._tenure = Lease(node, lambda: -math.inf), Tenure(node)
         self._jobs, self._ending = Jobs(self._note_failure), asyncio.Event()
         self._failure: BaseException | None = None
         self._stop_by = math.inf
@@ -158,11 +163,11 @@ class _Ingest:
         """Whether it is cancelled or a job fails, it ends by the same orderly stop."""
         async with self._jobs as jobs:
             self._reading = jobs.start(self._read(reports))
-            self._committing = jobs.start(self._recorder.commit_each_tick())
+            self._start_writing()
             self._holding = jobs.start(self._recorder.hold_while_slow())
             for job in (
                 self._courier.run(),
-                self._slices.serve(),
+                self._stand_aside_while_lent(),
                 self._cutter.introductions.exchange(self._node.store.bus),
                 self._drain_if_removed(),
                 self._notice_cuts(),
@@ -183,6 +188,37 @@ class _Ingest:
                 raise
         assert self._failure
         raise self._failure
+
+    def _start_writing(self) -> None:
+        self._committing = self._jobs.start(self._commit_until_lent())
+        self._serving = self._jobs.start(self._slices.serve())
+
+    async def _commit_until_lent(self) -> None:
+        try:
+            await self._recorder.commit_each_tick()
+        except Fenced:
+            await self._lease.renew()
+            if not self._tenure.was_lent:
+                raise
+
+    async def _stand_aside_while_lent(self) -> None:
+        """Meanwhile it holds what it reads, as it does while it is cut off."""
+        node = self._node
+        while True:
+            await self._tenure.until_lent()
+            node.log.warning("holding receptions until this machine is taken back")
+            self._committing.cancel()
+            self._serving.cancel()
+            await asyncio.wait([self._committing, self._serving])
+            await self._tenure.until_returned()
+            self._writer, last = await _take_over(node)
+            self._slices = SliceServer(node.store, node.spec.index, node.machine, self._writer.last)
+            self._recorder.resume(last)
+            self._start_writing()
+
+    async def _publish_watermark(self, through: float | None) -> None:
+        if not self._tenure.is_lent:
+            await self._slices.publish_watermark(through)
 
     def _note_failure(self, error: BaseException) -> None:
         self._node.log.error("stopping after an error", exc_info=error)
@@ -246,7 +282,7 @@ class _Ingest:
                 sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
             self._note_pace()
             if self._recorder.in_order and self._recorder.ticks_behind > SLOW_TICKS:
-                await self._slices.publish_watermark(None)
+                await self._publish_watermark(None)
             self._open_or_close()
             if self._recorder.is_empty:
                 self._acknowledge()  # those whose last Ack was put off, or had nothing to record
@@ -425,6 +461,7 @@ class _Ingest:
             behind = min(behind, self._ticks - self._joined)
         return (
             self._is_isolated
+            or self._tenure.is_lent
             or (behind > STALLED_TICKS and bus.slow and self._gossip.peers.any_keeps_up)
             or (others_keep_up and (behind > HOPELESS_TICKS or self._is_behind_its_log))
         )

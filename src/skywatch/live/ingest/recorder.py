@@ -146,6 +146,17 @@ class Recorder:
         self._next = max([self._next - 1, *self._on_disk]) + 1
         WAITING.set_function(lambda: sum(parcel.count for parcel in list(self._waiting.values())))
 
+    def resume(self, last: Header) -> None:
+        """Carry on after another writer. The log also shows what became of an entry in flight."""
+        first_unknown, named = next_parcel(last), {*unrecorded_parcels(last)}
+        self._waiting = {
+            n: it for n, it in self._waiting.items() if n >= first_unknown or n in named
+        }
+        for parcel in self._waiting.values():
+            parcel.backlog = True  # the log's time has gone on without it
+        self._last, self.through = last, max(self.through, last.through)
+        self.is_held_back = False
+
     def add(self, batch: Batch, through: float, more_to_come: bool) -> range:
         """Take a tick's batch. Returns the numbers of its parcels.
 
