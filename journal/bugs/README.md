@@ -16,7 +16,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
-- [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
 - [false-altitude-is-clean](false-altitude-is-clean.md): A false altitude can be clean
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
@@ -60,7 +59,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
-- [thin-survey-convicts](thin-survey-convicts.md): In a thin network whose sites are kilometres out, the survey was late or too sure
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
 - [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
 - [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
@@ -172,6 +170,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [failed-disk-crashes-serve](failed-disk-crashes-serve.md): A machine that was healed for its failed disk ended its own `serve`
 - [failed-disk-never-healed](failed-disk-never-healed.md): A machine with a failed disk was never healed
 - [faint-aircraft-dates-end](faint-aircraft-dates-end.md): A faint aircraft's next position dated the end of a jam
+- [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
 - [far-bad-fix-convicts](far-bad-fix-convicts.md): One bad fix, far out, opened an incident if it waited in a backlog
 - [far-offset-not-surveyed](far-offset-not-surveyed.md): An offset that throws every claim far from the receivers went unalerted
 - [fast-spoof-never-alerted](fast-spoof-never-alerted.md): A claim that moved at 1,500 m/s was never alerted
@@ -453,10 +452,12 @@ One file for each: how it showed, its cause, and what was tried.
 - [store-needs-bulk-delete](store-needs-bulk-delete.md): A store with no bulk delete failed every backup but the first
 - [store-never-scrubbed](store-never-scrubbed.md): Nothing read a durable store's only copy again
 - [stray-timestamp-misdates-capture](stray-timestamp-misdates-capture.md): One wrong timestamp misdates minutes of a merged capture
+- [strayed-clocks-refute-altitude](strayed-clocks-refute-altitude.md): With no calibrator, strayed clocks convicted an honest altitude
 - [streams-pause](streams-pause.md): Streams hang behind two proxies, and pause on a slow link
 - [stuck-altitude-misplaces-track](stuck-altitude-misplaces-track.md): A stuck altitude put a track 30 km out, with a radius of 0.4 km
 - [stuck-counter-export-drops](stuck-counter-export-drops.md): `export` dropped repeats from a receiver whose counter is stuck
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one
+- [thin-survey-convicts](thin-survey-convicts.md): In a thin network whose sites are kilometres out, the survey was late or too sure
 - [third-secret-drops-first](third-secret-drops-first.md): Two `webhooks add` in a day ended the handler's secret at once
 - [times-from-zero-crash](times-from-zero-crash.md): A recording that counted from 0 crashed `score`
 - [token-in-gateway-log](token-in-gateway-log.md): A token was written to the gateway's log

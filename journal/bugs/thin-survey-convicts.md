@@ -1,6 +1,6 @@
 # In a thin network whose sites are kilometres out, the survey was late or too sure
 
-Open for a site under one-sided traffic. Found on fresh seeds after the [survey of sites](../site-survey.md) was built. Every site was 1 km out each way, one sigma, and every aircraft was honest.
+Found on fresh seeds after the [survey of sites](../site-survey.md) was built. Every site was 1 km out each way, one sigma, and every aircraft was honest.
 Three towns of five receivers, and a chain of ten, had 7 false incidents in 64 flight-hours.
 
 **Causes.** We had blamed the 300 m allowed to an unsurveyed site. Tracing the worlds found two deeper ones.
@@ -31,6 +31,15 @@ We also skipped the test for a shared offset where most sites had been searched 
 
 That is about 235 flight-hours. The fault is rarer than the first count suggested, so the incidents alone prove little, and the last column is the better evidence.
 
-A third case had one site 2 km out, one-sided traffic and low flights close by. The survey left it there, and lowered its sigma to 240 m. In 48 such scenes, 4 convict the low flight, unconfirmed. All have the site listed 2 km further from the traffic than it is. No cure has been tried, and one is an expected failure in test_shared_errors.py.
+A third case had one site 2 km out, one-sided traffic and low flights close by. The survey left it there, and lowered its sigma to 240 m. In 48 such scenes, 4 convict the low flight, unconfirmed. All have the site listed 2 km further from the traffic than it is.
 
-Test: `test_thin_networks_whose_every_site_is_over_a_kilometre_out_open_no_incident` in tests/core/engine/test_shared_errors.py.
+The survey was not to blame: it doubted the site by 960 m along the line of sight. But the engine asked only whether the direction from the *listed* site was a tried one. The flight had passed the true site and not yet the listed one, so its range was kilometres out in the usual direction.
+
+| change | low flights convicted, of 80 scenes with the site 1.2 to 12 km out |
+| --- | --- |
+| Within two sigmas of a listed site, its whole doubt counts, whatever the direction. | 2, both 5 km out |
+| Also, within 20 km of a doubted site, a case that needs every receiver takes a gap of 40 km. | 0 |
+
+The cost is that two or three hearers do not alert a smaller steady offset while it claims to be that near such a site.
+
+Tests: `test_a_clock_is_not_trusted_away_from_the_traffic_that_hid_its_wrong_site` and `test_thin_networks_whose_every_site_is_over_a_kilometre_out_open_no_incident` in tests/core/engine/test_shared_errors.py.

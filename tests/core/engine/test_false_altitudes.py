@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tests.core.engine.stage import Stage
+from tests.core.engine.test_accord import among
 from tests.support import skies as h
 
 
@@ -26,10 +27,7 @@ def sinking(seed=14, receivers=4):
     return h.score(sky), victims
 
 
-TOO_SURE = pytest.mark.xfail(reason="false-altitude-gets-false-track", strict=True)
-
-
-@pytest.mark.parametrize("world", [(), pytest.param((27, 3), marks=TOO_SURE)])
+@pytest.mark.parametrize("world", [(), (27, 3), (23, 3)])
 def test_true_positions_are_inside_their_radius(world):
     result, victims = sinking(*world)
     inside = [
@@ -46,6 +44,15 @@ def test_no_alert_overstates_the_error():
     alerts = result.alerts_of(*victims)
     assert any("broadcast altitude" in alert["evidence"] for alert in alerts)
     assert all(1e3 * a["offset_km"] <= too_low_m(a["time"] - result.epoch) for a in alerts)
+
+
+@pytest.mark.parametrize("tied", [True, False])
+def test_only_clocks_that_are_tied_to_each_other_refute_an_altitude(tied):
+    """Others may have strayed by kilometres, and in the pattern of another height."""
+    stage = among((-12, 10), (-20, -6), (-3, -6), (90, 60), (-110, 50), (20, -120), (-60, -90))
+    stage.model.clocks["untied"] = 0 if tied else -1
+    stage.fly(0, 40, by=range(7), alt_m=4000).run()
+    assert bool(stage.incidents) == tied
 
 
 @pytest.mark.xfail(reason="false-altitude-is-clean", strict=True)

@@ -65,10 +65,7 @@ def test_sites_rounded_to_two_decimals_open_no_incident():
     assert_no_incident(sky)
 
 
-TOO_SURE = pytest.mark.xfail(reason="thin-survey-convicts", strict=True)
-
-
-@pytest.mark.parametrize(("seed", "km"), [(1, 1.2), (1, 3.0), pytest.param(5, -2, marks=TOO_SURE)])
+@pytest.mark.parametrize(("seed", "km"), [(1, 1.2), (1, 3.0), (5, -2), (0, -5)])
 def test_a_clock_is_not_trusted_away_from_the_traffic_that_hid_its_wrong_site(seed, km):
     sky = h.Sky(seed, 300)
     misplace(sky.add_receiver(0, 0), km)

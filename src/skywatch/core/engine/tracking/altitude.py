@@ -24,6 +24,7 @@ ANY_SIGMA_M: Final = 4000.0
 _WEATHER_M, _WEATHER_SHARE = 100.0, 0.03  # one sigma between pressure altitude and height
 _WEATHER_M2_S = 20.0
 _CLIMB_M_S, _STEEPEST_M_S, _CLIMB_LASTS_S = 6.0, 100.0, 60.0
+_USUAL_CEILING_M = 12_500.0
 _HIGH_AIRFIELD_M = 2000.0  # an encoder that is stuck from the start gives no more
 _MOST_MISFIT, _LOUDEST_CHI2, _MISFIT_GAIN = 4.0, 20.0, 0.1
 
@@ -49,13 +50,26 @@ def weigh(belief: Belief, place: Point, ranges: Rows[Range], count: int, time: f
     """Try it against a frame from near this place. That takes a range to spare."""
     belief.has_spare_range = count > 3
     if belief.has_spare_range and sigma_m(belief, time) < ANY_SIGMA_M:
-        told_chi2 = _chi2_at(ranges, count, place, belief.altitude_m, sigma_m(belief, time))
-        free_chi2 = _chi2_at(ranges, count, place, ANY_M, ANY_SIGMA_M)
+        told_chi2 = _fit_at(ranges, count, place, belief.altitude_m, sigma_m(belief, time))[2]
+        free_chi2 = _fit_at(ranges, count, place, ANY_M, ANY_SIGMA_M)[2]
         against = min(told_chi2 - free_chi2, _LOUDEST_CHI2) * (free_chi2 < 0.5 * told_chi2)
         belief.altitude_misfit += _MISFIT_GAIN * (against - belief.altitude_misfit)
         if belief.altitude_misfit > _MOST_MISFIT:
             belief.has_false_altitude = True
             _forget(belief)
+
+
+@inner
+def note_slide(belief: Belief, place: Point, ranges: Rows[Range], count: int, time: float) -> None:
+    """Three ranges fit a place at every height. A filter soon believes one, with no good reason."""
+    if count > 3 or time - belief.altitude_time < _CLIMB_LASTS_S:
+        belief.height_seen, belief.slide_m = time, 0.0
+    elif count == 3:
+        height_m, climbed_m = rg.altitude_m(place), 2.0 * _CLIMB_M_S * (time - belief.height_seen)
+        belief.slide_m = 0.0
+        for other_m in max(height_m - climbed_m, 0.0), min(height_m + climbed_m, _USUAL_CEILING_M):
+            east_m, north_m, _ = _fit_at(ranges, count, place, other_m, 0.0)
+            belief.slide_m = max(belief.slide_m, math.sqrt(east_m * east_m + north_m * north_m))
 
 
 @inner
@@ -74,7 +88,8 @@ def is_doubted(belief: Belief) -> bool:
 @inner
 def _forget(belief: Belief) -> None:
     """So the aircraft is found afresh without it."""
-    belief.altitude_time = belief.flights[0].time = belief.flights[1].time = 0.0
+    belief.altitude_time = belief.height_seen = 0.0
+    belief.flights[0].time = belief.flights[1].time = 0.0
 
 
 @inner
@@ -101,9 +116,10 @@ def _may_be_stuck(belief: Belief, frame: Frame) -> bool:
 
 
 @inner
-def _chi2_at(
+def _fit_at(
     ranges: Rows[Range], count: int, place: Point, height_m: float, unsure_m: float
-) -> float:
+) -> tuple[float, float, float]:
+    """The best offset east and north at this height, and the chi-square that it leaves."""
     lifted = moved(place, east_north_up(place)[2], height_m - rg.altitude_m(place))
     rg.aim(ranges, count, lifted, unsure_m)
-    return rg.solve(rg.total(ranges, count)[0], FREE_M2)[2]
+    return rg.solve(rg.total(ranges, count)[0], FREE_M2)

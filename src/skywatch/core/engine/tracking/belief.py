@@ -13,6 +13,7 @@ from skywatch.base.geo import Point, distance_m, east_north_up, moved
 from skywatch.base.jit import inner
 from skywatch.core.engine.judging.timing import fix, mirror
 from skywatch.core.engine.judging.timing import ranges as rg
+from skywatch.core.engine.judging.timing.doubts import square
 from skywatch.core.engine.tracking import altitude, finding, second_place
 from skywatch.core.engine.tracking import flight as flights
 from skywatch.core.engine.tracking.flight import Flight
@@ -54,6 +55,8 @@ def take(belief: Belief, frame: Frame, tick: Tick) -> None:
     if not first.time and count >= 3 and is_due:
         belief.searched, belief.searched_with = frame.time, count
         _begin(belief, count, frame.time, tick)
+    if first.time:
+        altitude.note_slide(belief, flights.place(first), tick.ranges, count, frame.time)
 
 
 @inner
@@ -89,7 +92,7 @@ def place_at(belief: Belief, time: float) -> tuple[Point, float]:
     if not flight.time or belief.checks < _LEAST_CHECKS or belief.discord > _MOST_DISCORD:
         return place, math.inf
     elsewhere_m = max(belief.image_m * (not belief.knows_side), belief.second_m)
-    radius_m = _radius_m(flight, abs(step_s)) + elsewhere_m
+    radius_m = math.sqrt(square(_radius_m(flight, abs(step_s)), belief.slide_m)) + elsewhere_m
     if rival.time:
         apart_m = distance_m(place, flights.place(rival))
         radius_m = max(radius_m, apart_m + _radius_m(rival, abs(step_s)))

@@ -92,6 +92,8 @@ class Frame(Row):
 class Belief(Row):
     altitude_time: Float64  # of the last pressure altitude that it gave; 0 if it has given none
     altitude_m: Float64
+    height_seen: Float64  # the last frame with an altitude in use, or a range to spare
+    slide_m: Float32  # how far another height would move it, while no range tells its height
     altitude_misfit: Float32  # a running mean of how much better another height fits
     first_altitude_m: Float32  # if it `has_given_altitude` that was too low to be used at once
     has_given_altitude: bool

@@ -15,6 +15,7 @@ from skywatch.core.model.clocks import BEARINGS, SECTORS, Proof, is_site_doubted
 
 _HALF_SECTOR = math.pi / SECTORS
 _TOWN_M, _TOWN_SHARE = 30e3, 0.25  # the second of the distance between its furthest hearers
+_PASSING_M = 20e3
 _USUALLY_SUNK_M, _SUNK_GAIN = 400.0, 2.0  # the estimate falls short, as misfits pass for noise
 _FURTHEST_HORIZON_M, _MOST_DUCTED_M = 500e3, 250.0
 LASTING = 2.0  # on a variance that every message repeats, as the window expects most to average
@@ -81,6 +82,15 @@ def are_proven(ranges: Rows[Range], count: int) -> bool:
 
 
 @inner
+def may_have_passed(ranges: Rows[Range], count: int) -> bool:
+    """Whether it is so near a doubted site's listing that it may be beyond the true site."""
+    passed = False
+    for entry in ranges[:count]:
+        passed |= entry.distance_m < _PASSING_M and is_site_doubted(entry.clock)
+    return passed
+
+
+@inner
 def least_tried(ranges: Rows[Range], count: int) -> float:
     """The furthest that any of these directions is from one that its clock was tried in."""
     most = 0.0
@@ -115,9 +125,13 @@ def _between_m2(one: Range, two: Range) -> float:
 
 @inner
 def _site_m2(entry: Range) -> float:
+    """Within two sigmas of a listed site, the true one may lie in any direction."""
     clock = entry.clock
     east, north = entry.east - clock.taught_east, entry.north - clock.taught_north
-    return site_variance_m2(clock.site_m2, east, north, entry.up - clock.taught_up)
+    level_m2 = float(clock.site_m2[0] + clock.site_m2[2])
+    nearness = min(4.0 * level_m2 / (entry.distance_m * entry.distance_m), 1.0)
+    turned_m2 = level_m2 * nearness * nearness
+    return turned_m2 + site_variance_m2(clock.site_m2, east, north, entry.up - clock.taught_up)
 
 
 @inner

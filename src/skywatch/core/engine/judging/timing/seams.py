@@ -9,7 +9,7 @@ import math
 from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.judging.timing.doubts import LASTING, square
-from skywatch.core.engine.judging.timing.ranges import Range
+from skywatch.core.engine.judging.timing.ranges import Range, swap
 from skywatch.core.model.clocks import are_tied
 
 _SEAM_M = 6000.0  # one sigma, between clocks that are joined only through others
@@ -48,6 +48,17 @@ def allow_for_clocks(ranges: Rows[Range], count: int) -> float:
             doubt_m2 += _SEAM_M * _SEAM_M
         entry.weight = 1.0 / (1.0 / entry.weight + LASTING * doubt_m2)
     return hidden_m * math.sqrt(min(taught / seen, 1.0))
+
+
+@inner
+def tied_first(ranges: Rows[Range], count: int) -> int:
+    """Put the ranges that a seam may part from the others last. Counts the others."""
+    tied = count
+    for index in range(count - 1, -1, -1):
+        if not _is_tied_to_most(ranges[index], ranges[:count]):
+            tied -= 1
+            swap(ranges, index, tied)
+    return tied
 
 
 @inner

@@ -91,7 +91,8 @@ def weigh(
     doubts.allow_for_sites(ranges, count)
     doubts.allow_for_ducts(ranges, count)
     if honest.is_barometric(body) and not track.allowed_m:
-        too_high_m = height.weigh(track, ranges, doubts.known_sites_first(ranges, count), time)
+        sure = doubts.known_sites_first(ranges, seams.tied_first(ranges, count))
+        too_high_m = height.weigh(track, ranges, sure, time)
     timed = count
     count = dissent.screen(track.dissent, ranges, count, honest.variance_m2(track.allowed_m), time)
     if too_high_m:
@@ -142,6 +143,8 @@ def weigh(
         doubts.are_proven(ranges, count),
     )
     excused_m = max(_WRONG_SITE_M * swing, _UNTRIED_SITE_M * untried)
+    if doubts.may_have_passed(ranges, count):
+        excused_m = max(excused_m, _UNTRIED_SITE_M)
     vouched = against, wide_m > (_PROVEN_SITE_M * swing if proven else excused_m)
     doubtful = gap_m < _UNTRIED_SITE_M and _needs_doubted_site(ranges, count, disc)
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)
