@@ -5,7 +5,6 @@ One file for each: how it showed, its cause, and what was tried.
 ## Open
 
 - [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
-- [area-events-misgroup](area-events-misgroup.md): Area events left out part of a small attack
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
 - [choked-feed-adds-a-repeat](choked-feed-adds-a-repeat.md): A feed on a choked line gives repeated bytes a verdict too many
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
@@ -15,7 +14,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
-- [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [false-altitude-is-clean](false-altitude-is-clean.md): A false altitude can be clean
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
@@ -74,6 +72,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [added-machines-hide-evidence](added-machines-hide-evidence.md): Older gateways could not read segments that had moved to added machines
 - [after-ignored-with-cursor](after-ignored-with-cursor.md): `Client.alerts` ignored `after` when it had a cursor file
 - [alerts-ok-while-behind](alerts-ok-while-behind.md): The alert stream said `: ok` while a scorer was far behind
+- [area-events-misgroup](area-events-misgroup.md): Area events left out part of a small attack
 - [asterix-refuses-broadcast](asterix-refuses-broadcast.md): `asterix` said only "Permission denied" for a broadcast address
 - [asterix-silent-after-fast-clock](asterix-silent-after-fast-clock.md): `asterix` could go silent for good, and never said that it was not heard
 - [asterix-silent-after-outage](asterix-silent-after-outage.md): After an outage, `asterix` fetched verdicts only to drop them
@@ -155,6 +154,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [event-lists-strangers](event-lists-strangers.md): An event's page listed every aircraft with no fix
 - [event-outlasts-its-incidents](event-outlasts-its-incidents.md): An event stayed open after its last incident had closed
 - [event-swallows-older-spoof](event-swallows-older-spoof.md): An event took in an older spoof
+- [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [evidence-crowd-all-fail](evidence-crowd-all-fail.md): Many evidence queries at once all failed, with the wrong cause
 - [evidence-cut-by-delay](evidence-cut-by-delay.md): Delayed verdicts were missing from evidence that said it was complete
 - [evidence-misses-delayed-spoof](evidence-misses-delayed-spoof.md): An incident that opened after a stall had evidence without its spoof

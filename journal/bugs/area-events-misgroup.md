@@ -21,7 +21,9 @@ under 10 km out.
 
 Two that were seen to freeze in one instant are now linked too.
 
-**Open,** with a test that is expected to fail. An attack on six aircraft can still be split, as they are hundreds of kilometres apart. At 45 unrelated attacks a minute, 7% of them fall
-together by chance.
+**Limit.** An attack on six aircraft can still be split, as they are hundreds of kilometres apart. Two spoofers give the same alerts as one between them, and telling them apart is safe in both, since each then alarms by itself.
+`test_a_few_distant_drags_may_have_one_spoofer_or_two_so_each_is_told_alone` stages that.
+
+We tried linking drags over 800 km, and not 400. In 54 worlds it added no incident to its own attack's event, and put 1,235 of 3,377 unrelated ones in some event, where 1,028 were. Those that fall together by chance [still alarm](event-swallows-spoof.md).
 
 Tests: tests/live/delivery/test_area_events.py.

@@ -36,7 +36,12 @@ We simulated nine kinds of jam on three fresh seeds, with 120 receivers and 350 
 
 **Wrong guess.** We first read a drag's usual distance off between its members' first and latest alerts. The newest alert always lies beyond those, so 64 of 157 true members alarmed. It now goes by their rate.
 
-**Open.** A spoof within about 9° and 30% of the event's offset, or frozen like the rest, still hides in it.
+**Third fix.** A spoof within 9° and 30% of the event's offset still hid in it. One that began at another time must now come within four times the members' own usual miss, and be placed to a quarter of its offset.
+On six more seeds, three of them used to choose the rule, 11 of 3,377 unrelated incidents never alarmed, where 29 had not. It costs alarms for 51 of the jams' own 2,433, where 37 had one.
+Holding those that began with the rest to the same rule alarmed 11 more of 1,230 true members. Dropping the allowance for drags that creep off together alarmed a sixth of them.
+
+**Limit.** Eight of the 11 were frozen, or sent to the airport, just as the event's aircraft were. One had the drag's own offset of the time. Two began within 2 s of it, where no clock could place them.
+Such an aircraft has the same alerts as one of the event's own, and no answer suits both. It is alerted on every stream, and listed on the event's card, but sounds no second alarm.
 
 **Tests.** `test_a_new_spoof_where_a_jam_was_acknowledged_has_its_own_card` in tests/live/console/test_truth.py. In tests/live/delivery/test_area_events.py,
-`test_an_event_does_not_speak_for_another_spoof`, and `test_a_spoof_that_is_nearly_but_not_quite_an_events_strays`, which is expected to fail.
+`test_an_event_does_not_speak_for_another_spoof`, `test_a_spoof_that_is_only_roughly_like_an_events_strays`, and for the limit the one after that.

@@ -7,10 +7,12 @@ from skywatch.core.engine.judging.reasons import EVIDENCE, Reason
 from skywatch.core.engine.outcome import Verdict
 from skywatch.formats.alerts import event_table
 from skywatch.formats.steps import Position, Step
+from skywatch.live.delivery.areas import REACH_KM
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.manners import strays
 from skywatch.live.delivery.respites import Respites
 from skywatch.live.delivery.steps import advance
+from skywatch.live.delivery.stories import length, points
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, outcome, verdict
 from tests.live.delivery.test_dispatch import REGIONS
 
@@ -337,20 +339,41 @@ def test_two_aircraft_that_freeze_in_one_instant_are_an_event():
     assert None not in run.events()
 
 
-@pytest.mark.xfail(reason="area-events-misgroup", strict=True, raises=AssertionError)
-def test_a_few_drags_on_both_sides_of_a_spoofer_are_one_event():
-    run = Run()
-    for n, lon in enumerate((1, 2, 9)):
-        run.at(20 * n, change(n + 1, "opened", (50, lon), at=(50.05, lon)))
-    assert None not in run.events()
+def dragged_by(spoofers):
+    """Three aircraft, each of which is drawn north by any spoofer that has it in reach."""
+    return [
+        change(n + 1, "opened", (50, lon), at=(50.05, lon))
+        for n, lon in enumerate((1, 2, 9))
+        if (length(points(spoofers) - points([(50, lon)])) <= REACH_KM).any()
+    ]
 
 
-@pytest.mark.xfail(reason="event-swallows-spoof", strict=True, raises=AssertionError)
-def test_a_spoof_that_is_nearly_but_not_quite_an_events_strays():
+def test_a_few_distant_drags_may_have_one_spoofer_or_two_so_each_is_told_alone():
+    run, changes = Run(), dragged_by([(50, 5)])
+    assert changes == dragged_by([(50, 0)]) + dragged_by([(50, 11)])
+    for n, each in enumerate(changes):
+        run.at(20 * n, each)
+    assert run.events() == [None] * 3
+
+
+@pytest.mark.parametrize(("lat", "radius_km"), [(50.06, 0.1), (50.05, 4.0), (50.05, None)])
+def test_a_spoof_that_is_only_roughly_like_an_events_strays(lat, radius_km):
     run = Run()
     run.at(0, *ring(12, "opened", at=lambda p: (p[0] + 0.05, p[1])))
-    run.at(20, replace(change(99, "opened", WEST, at=(50.06, 5.0)), true_radius_km=0.1))
-    assert run.events()[-1] is None or strays(run.state.incidents())
+    newcomer = replace(change(99, "opened", WEST, at=(lat, 5.0)), true_radius_km=radius_km)
+    run.at(50 if radius_km == 4 else 20, newcomer)
+    assert run.events()[-1] is None or strays(run.state.incidents()) == [newcomer.incident]
+
+
+@pytest.mark.parametrize("spoofer", [(50, 5), (50, 8)], ids=["the event's", "another"])
+def test_a_newcomer_that_is_sent_to_the_events_place_is_taken_for_its_victim(spoofer):
+    """No alert shows whose it is. It has alerts of its own all the same."""
+    run, place = Run(), (50, 6)
+    run.at(0, *ring(12, "opened"))
+    assert length(points([spoofer]) - points([place])) <= REACH_KM
+    run.at(50, change(99, "opened", place, at=AIRPORT))
+    assert len(run.events()) == 13 and len(set(run.events())) == 1
+    assert not strays(run.state.incidents())
 
 
 @pytest.mark.parametrize("merged_s", [3, 30])

@@ -29,6 +29,7 @@ LARGE: Final = 8
 """Of an event. Fewer incidents may have come together by chance."""
 
 _RADIANS, _TIMES, _SLACK_KM = 0.15, 1.3, 0.5  # by which the offsets of one attack may differ
+_MISSES = 4.0  # times the usual miss, where an event has enough members to show that
 _STOPPED = EVIDENCE[Reason.FROZEN].finding
 
 
@@ -63,7 +64,7 @@ class Manners:
         if (placed := members & last.is_placed).any():
             alike = self._moved_like(placed)
             if _is_most(alike, placed):
-                return Likeness(alike, last.is_placed & ~alike)
+                return Likeness(alike & (last.radius_km <= last.km / 4), last.is_placed & ~alike)
         if (known := members & np.isfinite(last.km + last.radius_km)).any():
             furthest_km = 3 * np.median(last.km[known]) + SPOT_KM
         return Likeness(np.zeros_like(members), last.is_placed & (last.km > furthest_km))
@@ -85,7 +86,12 @@ class Manners:
         km_s = np.median(grown_km[followed] / grown_s[followed]) if followed.any() else 0.0
         usual_km = km_s * last.time + np.median((last.km - km_s * last.time)[members])
         least_km, most_km = np.sort([usual_km, last.km], axis=0)
-        return np.asarray(one_way & (most_km <= _TIMES * least_km + _SLACK_KM + last.radius_km))
+        roughly = one_way & (most_km <= _TIMES * least_km + _SLACK_KM + last.radius_km)
+        if (members := members & roughly).sum() < LARGE:
+            return np.asarray(roughly)
+        missed_km = np.hypot(most_km - least_km, off * last.km)
+        closely = missed_km <= _MISSES * np.median(missed_km[members]) + last.radius_km
+        return np.asarray(roughly & (closely | (self.apart_s(members) <= BURST_S)))
 
 
 def strays(members: Sequence[Story]) -> list[str]:
@@ -97,7 +103,7 @@ def strays(members: Sequence[Story]) -> list[str]:
         return []
     manners, everyone = Manners(members), np.ones(len(members), bool)
     (alike, unlike), apart_s = manners.likeness(everyone), manners.apart_s(everyone)
-    crept = manners.crept & (apart_s <= CREEP_S)
+    crept = manners.crept & np.isfinite(manners.last.radius_km) & (apart_s <= CREEP_S)
     crept &= crept.sum() >= LARGE and _is_most(crept, everyone)
     belongs = alike | ~unlike & (crept | (apart_s <= BURST_S))
     return [members[row].opened.incident for row in np.flatnonzero(~belongs).tolist()]
