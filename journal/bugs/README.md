@@ -370,6 +370,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [reshard-has-no-limit](reshard-has-no-limit.md): `reshard` took any number
 - [restart-enrols-revoked-uuid](restart-enrols-revoked-uuid.md): A restart of `up` enrolled a revoked UUID again
 - [restart-merges-repeats](restart-merges-repeats.md): After an ingest node restarts, `export` can merge two receptions of the same bytes
+- [restart-opens-false-gap](restart-opens-false-gap.md): A rolling restart opened a false gap over receivers with an empty sky
 - [restore-drops-hubs](restore-drops-hubs.md): `restore` dropped every hub
 - [restore-forgets-withdrawn-uuids](restore-forgets-withdrawn-uuids.md): After a restore, a hub's list could bring back a revoked UUID
 - [restore-ignored-on-used-disks](restore-ignored-on-used-disks.md): A restored cluster that was given the old one's disks discarded the backup

@@ -89,9 +89,22 @@ def test_receivers_that_go_while_the_calibrators_are_replaced_are_missed(down_s,
         for old, new in "ab", "bc":
             await save_roll(await world.store(old).ledger("listeners"), country.roll, 0.0)
             country, ledger = Country(), await world.store(new).ledger("listeners")
-            assert Grade.LOST not in country.after(left, rounds=1).grades
             await recall_roll(ledger, country.roll, lambda: down_s)
+            assert Grade.LOST not in country.after(left, rounds=1).grades
         assert grades_at(country.after(left), 50, 10)[0] == grade
+
+    simulate(scenario, 0)
+
+
+@pytest.mark.parametrize(("height_m", "grade"), [(500, Grade.TO_1_KM), (10_000, Grade.LOST)])
+def test_a_new_calibrator_knows_who_was_idle_and_who_was_deaf(height_m, grade):
+    async def scenario(world):
+        old, new, ledger = Country(), Country(), await world.store().ledger("listeners")
+        old.after(EVERYONE)
+        old.after(NOBODY, EVERYONE, aircraft=[(*at, height_m) for at in zip(LAT, LON, strict=True)])
+        await save_roll(ledger, old.roll, 0.0)
+        await recall_roll(ledger, new.roll, lambda: 30.0)
+        assert grades_at(new.after(NOBODY, EVERYONE, rounds=3), 50, 10)[-1] == grade
 
     simulate(scenario, 0)
 

@@ -35,18 +35,15 @@ class Roll:
         self._round = 0
         self._last: Array = np.zeros(0, _ROUNDS)  # by receiver: the round in which it last was so
         self._places: deque[Array] = deque(maxlen=1024)  # `observe` may be in another thread
-        self._recalled: Array = np.zeros(0)  # when an earlier roll counted each, in our rounds
+        self._recalled: Array = np.zeros(0, _ROUNDS)  # may have receivers that the model lacks yet
 
-    def absences_s(self) -> Array:
-        """For how long each receiver has not been listening."""
-        counted = self._last["counted"].copy()
-        earlier = self._recalled[: len(counted)]
-        counted[: len(earlier)] = np.maximum(counted[: len(earlier)], earlier)
-        return np.asarray(ROUND_S * (self._round - counted))
+    def ages_s(self) -> Array:
+        """All that a later roll needs: how long ago each receiver was last each thing."""
+        return np.asarray(ROUND_S * (self._round - self._last.view("f8")))
 
-    def recall(self, absences_s: Array) -> None:
-        """Take over those of an earlier roll."""
-        self._recalled = self._round - np.maximum(absences_s / ROUND_S, 1)
+    def recall(self, ages_s: Array) -> None:
+        """Those of an earlier roll count from the next round."""
+        self._recalled = (self._round - ages_s / ROUND_S).view(_ROUNDS)
 
     def observe(self, messages: Array) -> None:
         """Note where aircraft are, from SAMPLE rows."""
@@ -67,6 +64,8 @@ class Roll:
             self._survey = Survey(model)
             added = np.full(len(model.sites.ids) - len(self._last), -np.inf, _ROUNDS)
             self._last = np.append(self._last, added)
+        own = self._last[: len(self._recalled)].view("f8")
+        np.maximum(own, self._recalled.view("f8")[: len(own)], out=own)
         self._round += 1
         last, recent = self._last, self._round - SILENT_ROUNDS
         last["sent"][sending] = last["connected"][connected] = self._round
@@ -79,7 +78,7 @@ class Roll:
     def coverage(self, model: Model, now: float) -> Coverage:
         """As of the last round, which must have had the same sites."""
         assert self._survey
-        ago_s = self.absences_s()
+        ago_s = ROUND_S * (self._round - self._last["counted"])
         usual_s = USUAL_S if self._round > SILENT_ROUNDS else ROUND_S  # feeders may be redialling
         return self._survey.grade(model, ago_s == 0, ago_s < usual_s, now)
 

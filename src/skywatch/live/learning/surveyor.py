@@ -43,12 +43,12 @@ async def map_coverage(node: Node, listeners: roll.Roll, newest: Callable[[], Mo
 
 async def recall_roll(ledger: Ledger, listeners: roll.Roll, now: Callable[[], float]) -> None:
     if entry := await ledger.latest():
-        saved, absences_s = unpack(_FORMAT, zstandard.decompress(entry.data), tuple[float, Array])
-        listeners.recall(absences_s + max(now() - saved, 0.0))
+        saved, ages_s = unpack(_FORMAT, zstandard.decompress(entry.data), tuple[float, Array])
+        listeners.recall(ages_s + max(now() - saved, 0.0))
 
 
 async def save_roll(ledger: Ledger, listeners: roll.Roll, now: float) -> None:
-    number = await ledger.append(zstandard.compress(pack(_FORMAT, (now, listeners.absences_s()))))
+    number = await ledger.append(zstandard.compress(pack(_FORMAT, (now, listeners.ages_s()))))
     if number % _TRIM_ENTRIES == 0:
         await ledger.trim(number)
 
@@ -56,8 +56,9 @@ async def save_roll(ledger: Ledger, listeners: roll.Roll, now: float) -> None:
 async def _keep_roll(node: Node, listeners: roll.Roll, mapped: asyncio.Event) -> None:
     ledger = await node.store.ledger(LISTENERS)
     await recall_roll(ledger, listeners, node.now)
-    while await mapped.wait():
+    while True:
         mapped.clear()
+        await mapped.wait()
         await save_roll(ledger, listeners, node.now())
 
 
