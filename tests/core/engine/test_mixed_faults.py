@@ -35,9 +35,12 @@ def still(bug, seed, promise):
         pytest.param(draw(393), ["short"], id="laps whose first was late"),
         pytest.param(draw(395), EXACT, id="half step back, with second paths"),
         pytest.param(draw(431), EXACT, id="a seq by arrival"),
-        pytest.param(
-            draw(1056), ["misdated", "false alert"], marks=STARVED, id="never prompt, all step"
-        ),
+        pytest.param(draw(1056), ["order", "false alert"], id="never prompt, all step"),
+        pytest.param(draw(1056), ["misdated"], marks=STARVED, id="and their first seconds"),
+        pytest.param(draw(1017), ["order"], id="a step that passes for a short lag"),
+        pytest.param(draw(1127), ["order", "after_seq"], id="a step in a queue"),
+        pytest.param(draw(1180), ["after_seq"], id="a zero dates the second copy"),
+        pytest.param(draw(1106), ["after_seq"], id="old messages are outvoted"),
         still("clock-step-second-seq", 12, "spare repeat"),
         still("slow-feed-second-seq", 209, "order"),
         still("honest-message-outvoted", 39, "outvoted"),

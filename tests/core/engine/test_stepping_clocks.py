@@ -8,7 +8,7 @@ import pytest
 from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.records import BACKLOG
 from skywatch.offline.pipeline import Pipeline
-from skywatch.testbed.simulator.scenario import JUMPS
+from skywatch.testbed.simulator.scenario import JUMPS, SCENARIOS
 from skywatch.testbed.simulator.simulation import START
 from tests.core.engine.failures import as_tables, healthy, run
 from tests.core.engine.mixtures import SKY
@@ -67,3 +67,14 @@ UNTIMED = pytest.mark.xfail(reason="stepped-counters-hide-spoofs", strict=True)
 def test_a_step_of_every_counter_changes_no_alert(seed):
     sound, stepped = (alerted_after_every_counter_steps_back(seed, step_s) for step_s in (0, 4))
     assert stepped == sound
+
+
+@pytest.mark.parametrize("seed", [1, 9])
+def test_copies_that_are_delayed_separately_are_no_step_of_the_crowd(seed):
+    sizes = {"receivers": 30, "aircraft": 60, "duration_s": 40, "other_frames": 1}
+    world = World(replace(SCENARIOS["honest"], **sizes, seed=seed, world_seed=seed))
+    world.frames["server_time"] += np.random.default_rng(0).uniform(0, 1.2, len(world.frames))
+    pipeline = Pipeline(world.model)
+    list(map(pipeline.judge, world.take_in(world.frames), world.times))
+    assert np.count_nonzero(pipeline.model.radios["zero"]) > 20
+    assert np.count_nonzero(pipeline.model.radios["zero_since"]) < 3

@@ -65,3 +65,15 @@ def test_a_quiet_feed_that_falls_behind_in_two_jerks_has_a_queue():
     heard, addresses = traffic(80, 1)
     seen = flushed(heard + 6 * (heard > START + 30) + 6 * (heard > START + 33))
     assert errors_s(heard, addresses, seen, counter(heard)).max() < 0.1
+
+
+@pytest.mark.parametrize("step_s", [1.5, 4])
+@pytest.mark.parametrize("queue_s", [0, 2, 12])
+def test_a_counter_that_steps_back_neither_gains_a_lag_nor_loses_its_queue(queue_s, step_s):
+    heard = heard_times(70)
+    sent = heard + np.interp(heard - START, [40, 50, 70], [0, queue_s, 1.5 * queue_s])
+    clock = counter(heard - step_s * (heard > START + 52))
+    copies = take_all(frames_of(flushed(sent), clock)).receptions
+    dated = copies["flags"] & CLOCKED != 0
+    assert np.abs(copies["server_time"] - copies["lag_s"] - heard)[dated].max() < 0.2
+    assert np.count_nonzero(~dated) < 30

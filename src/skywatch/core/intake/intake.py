@@ -76,6 +76,8 @@ class Intake:
         self._make_room(feed + 1)
         self._feeds["pace"]["since"][feed], self._feeds["connected"][feed] = 0.0, now
         self._feeds["connections"][feed : feed + 1] += 1
+        orderly_from = self._feeds["track"]["orderly_from"]
+        orderly_from[feed] = max(orderly_from[feed], now + passes.YOUNG_S)
 
     def set_probation(self, on_probation: Array) -> None:
         """For every feed. What such a one sends changes nothing of what is kept from the others."""

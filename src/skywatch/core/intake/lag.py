@@ -11,6 +11,9 @@ above the floor. Frames that stray from the floor form a *run*, which ends when 
 | above, and the clock went back | a jump back, or copies out of order | if it lasts |
 | above, and the clock went on | a stall's backlog, or a paused clock | if it never catches up |
 
+A stream is in order until it shows otherwise. So a frame whose clock goes back is of a new run, and
+is as far behind as the frame before it. Only on a feed that has had stragglers is it one of those.
+
 A step back by less than the feed's usual lag makes no frame stray. It shows only in that no frame
 *touches* the floor any more, so the floor is then lifted to meet them: soon if the clock was seen
 to go back, and otherwise once a queue would have eased. While `queues` sees a queue, only
@@ -34,7 +37,11 @@ PAUSE_SHOWN_S: Final = 5.0
 
 NO_EPOCH: Final = -1
 
-_OLDEST_STRAY_S = 30.0  # a frame out of order by more than this is from another clock
+LONGEST_STEP_S: Final = 30.0
+"""A frame that is further out of order is from another clock."""
+
+_DISORDER_LASTS_S = 600.0
+_LEAST_QUEUE_S = 0.6  # less lag may be a wait for a flush
 _DRIFT = 300e-6  # how fast the floor may rise; real clocks reach 140 ppm
 _JUMP_BACK_S = 0.3
 _TOUCHING_S = queues.PROMPT_S
@@ -56,7 +63,10 @@ TRACK = np.dtype(
         ("run_floor", "f8"),
         ("run_since", "f8"),  # when the run began, or last caught up
         ("run_level", "f8"),  # its floor then
-        ("run_newest", "f8"),  # its last clock reading
+        ("run_carried", "f8"),  # the floor that would leave it the lag of the frame before it
+        ("last_s", "f8"),  # the clock of the last frame that the floor explained
+        ("last_time", "f8"),
+        ("orderly_from", "f8"),  # until this server time, its frames may come out of order
         ("changed", "f8"),  # server time at which the clock last moved
         ("clock", "i8"),
         ("not_gps_until", "f8"),
@@ -123,10 +133,12 @@ def follow(track: Record, cadence: Record, seconds: float, time: float) -> int:
 @inner
 def lag_of(track: Record, clock: int, time: float, epoch: int) -> float:
     """The lag of a frame that `follow` has lately taken, or NaN if its clock does not tell."""
-    if epoch not in (track.epoch, track.former_epoch):
-        return math.nan
-    floor = track.floor if epoch == track.epoch else track.former_floor
-    return float(max(time - _reading_s(track, clock) - floor, 0.0))
+    floor = track.former_floor if epoch == track.former_epoch != track.epoch else track.floor
+    lag_s = float(max(time - _reading_s(track, clock) - floor, 0.0))
+    if epoch in (track.epoch, track.former_epoch):
+        return lag_s
+    straggled = epoch == track.run_epoch and track.run_went_back and not track.run_frames
+    return lag_s if straggled and track.epoch and lag_s <= LONGEST_STEP_S else math.nan
 
 
 @inner
@@ -141,9 +153,15 @@ def is_racing(track: Record) -> bool:
 
 
 @inner
+def may_have_stepped(track: Record, epoch: int) -> bool:
+    """Whether a frame is of a run that went back, and has not become the floor yet."""
+    return bool(epoch == track.run_epoch and track.run_frames and track.run_went_back)
+
+
+@inner
 def has_leapt(track: Record) -> bool:
     """Whether the latest floor is so far from the one before that the counter may be another."""
-    return bool(abs(track.floor - track.former_floor) > _OLDEST_STRAY_S)
+    return bool(abs(track.floor - track.former_floor) > LONGEST_STEP_S)
 
 
 @inner
@@ -152,10 +170,19 @@ def _stay(track: Record, seconds: float, time: float, lag: float) -> None:
     elapsed = time - track.seen
     track.floor += min(lag, _DRIFT * elapsed)
     track.mean_lag_s += 0.03 * (max(lag, 0.0) - track.mean_lag_s)
-    gained = max(track.gained_s - 0.5 * elapsed, 0.0) - min(lag, 0.0)
-    track.gained_s = min(gained, LIVE_S + 1.0)
+    _explain(track, seconds, time)
+    track.gained_s = min(track.gained_s - min(lag, 0.0), LIVE_S + 1.0)
     track.disorder_s = max(track.disorder_s - 0.05 * elapsed, track.newest - seconds, 0.0)
+    if track.run_frames and track.run_went_back:
+        track.orderly_from = time + _DISORDER_LASTS_S
     track.seen, track.newest, track.run_frames = time, max(track.newest, seconds), 0
+
+
+@inner
+def _explain(track: Record, seconds: float, time: float) -> None:
+    """Note a frame that the floor accounts for, whether prompt or queued."""
+    track.gained_s = max(track.gained_s - 0.5 * (time - track.last_time), 0.0)
+    track.last_s, track.last_time = seconds, time
 
 
 @inner
@@ -190,16 +217,16 @@ def _touch(track: Record, time: float) -> None:
 def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
     offset = time - seconds
     from_run = offset - track.run_floor
-    went_back = seconds < track.newest
-    went_back |= track.run_frames > 1 and seconds < track.run_newest - LIVE_S  # within a queue
+    orderly = _is_orderly(track, time)
+    went_back = seconds < max(track.newest, track.last_s - (_JUMP_BACK_S if orderly else LIVE_S))
     queued = track.epoch > 0 and lag > 0.0 and not went_back and not track.run_went_back
     was_behind = track.run_frames and track.run_floor - track.floor > LIVE_S
     if queued and was_behind and abs(from_run) > LIVE_S and time > track.run_since:
         queues.note_shown(track.queue)  # a quiet feed's blocks would take too long to show it
     going_on = track.run_frames and time - track.run_since < _LONGEST_RUN_S
+    going_on = going_on and not (orderly and went_back and not track.run_went_back)
     if going_on and (abs(from_run) <= LIVE_S or (queued and from_run < 0.0)):
         track.run_frames += 1
-        track.run_newest = seconds
         track.run_floor = min(track.run_floor, offset)
         if queued and offset < track.run_level - _JUMP_BACK_S:
             track.run_since, track.run_level = time, offset
@@ -207,21 +234,38 @@ def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
         track.run_floor = track.run_level = offset
         track.run_since, track.run_frames = time, 1
         track.run_went_back = went_back
+        track.run_carried = offset - (_queue_s(track, offset, time) if orderly * went_back else 0.0)
         track.run_epoch += 1
     if _run_is_floor(track, offset, time):
+        track.run_floor = min(track.run_floor, track.run_carried)
         adopt_run(track, seconds, time)
         return int(track.epoch)
-    if track.epoch and lag > 0.0 and _is_delay(track, lag):
+    if track.epoch and lag > 0.0 and _is_delay(track, lag, time):
+        _explain(track, seconds, time)
         track.mean_lag_s += 0.01 * (min(lag, LIVE_S) - track.mean_lag_s) * went_back
         return int(track.epoch)
     return int(track.run_epoch)
 
 
 @inner
-def _is_delay(track: Record, lag: float) -> bool:
-    if not track.run_went_back or lag <= LIVE_S:
+def _is_orderly(track: Record, time: float) -> bool:
+    return bool(track.epoch and time > track.orderly_from and track.disorder_s < _TOUCHING_S)
+
+
+@inner
+def _queue_s(track: Record, offset: float, time: float) -> float:
+    """How far behind the feed was as its clock stepped. A restart or a silence may end a queue."""
+    lag_s = track.last_time - track.last_s - track.floor
+    at_once = time < track.last_time + LIVE_S and offset - lag_s < track.floor + LONGEST_STEP_S
+    return float(lag_s) if at_once and lag_s > _LEAST_QUEUE_S else 0.0
+
+
+@inner
+def _is_delay(track: Record, lag: float, time: float) -> bool:
+    if not track.run_went_back:
         return True
-    return bool(lag <= _OLDEST_STRAY_S and track.run_frames == 1)
+    straggles = lag <= LIVE_S or (lag <= LONGEST_STEP_S and track.run_frames == 1)
+    return bool(straggles and not _is_orderly(track, time))
 
 
 @inner
@@ -232,7 +276,7 @@ def _run_is_floor(track: Record, offset: float, time: float) -> bool:
     if not track.epoch or rise < 0.0:
         return True
     if track.run_went_back:
-        return bool(rise > _OLDEST_STRAY_S or (track.run_frames > 2 and lasted >= _JUMP_BACK_S))
+        return bool(rise > LONGEST_STEP_S or (track.run_frames > 2 and lasted >= _JUMP_BACK_S))
     if queues.has_queue(track.queue, time):
         return False
     level = offset - track.run_floor < _JUMP_BACK_S  # else a queue is still growing
@@ -242,11 +286,12 @@ def _run_is_floor(track: Record, offset: float, time: float) -> bool:
 @inner
 def adopt_run(track: Record, seconds: float, time: float) -> None:
     if not track.epoch:
-        track.mean_lag_s = LIVE_S / 3.0
+        track.mean_lag_s, track.orderly_from = LIVE_S / 3.0, max(track.orderly_from, time + LIVE_S)
     track.former_floor, track.former_epoch = track.floor, track.epoch
     track.floor, track.run_floor = track.run_floor, track.floor
     track.epoch, track.run_frames = track.run_epoch, 0
     track.adopted, track.seen, track.newest = time, time, seconds
+    track.last_s, track.last_time = seconds, time
     _touch(track, time)
 
 

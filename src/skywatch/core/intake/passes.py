@@ -33,7 +33,8 @@ from skywatch.core.intake.records import (
     YOUNG,
 )
 
-_YOUNG_S = 1.0
+YOUNG_S = 1.0
+
 _OLDEST_BURST_S = 600.0
 _UNTRIED_LAG_S = 0.3
 _SQUITTER_EVERY_S = 19.0  # every fourth of an aircraft's, since it sends one in about 5 s
@@ -238,7 +239,7 @@ def pick(
                 unplaced[kept].body = big_endian(frame.data, 4, 7) << 32
             kept += 1
         if note.kind == _POSITION:
-            young = YOUNG if feed.connected and frame.server_time < feed.connected + _YOUNG_S else 0
+            young = YOUNG if feed.connected and frame.server_time < feed.connected + YOUNG_S else 0
             flags |= note.flags & ~(BACKLOG if flags & CLOCKED else 0)  # a counter knows better
             _copy(frame, lag_s, flags | young, receptions[picked])
             picked += 1
@@ -261,10 +262,11 @@ def _judge(frame: Record, feed: Record, note: Record) -> tuple[float, int]:
         newest_lag_s = time - max(track.newest, feed.rate.reading_s) - track.floor
         lag_s = math.nan if newest_lag_s > _UNTRIED_LAG_S else lag_s  # as a slow counter's would be
     if math.isnan(lag_s):
+        young = YOUNG * lag.may_have_stepped(track, epoch)
         overdue = batches.is_overdue_first(feed.batch, feed.connected + lag.LIVE_S)
         if spans.in_burst(feed.pace) or (overdue and feed.connected and not frame.clock):
-            return 0.0, BACKLOG
-        return _stored(batches.lag_of(feed.batch, note.place, time)), 0
+            return 0.0, BACKLOG | young
+        return _stored(batches.lag_of(feed.batch, note.place, time)), young
     flags = CLOCKED | (GPS_CLOCK if track.gps else 0) | (BACKLOG if lag_s > lag.LIVE_S else 0)
     return _stored(lag_s), flags
 

@@ -8,7 +8,7 @@ from skywatch.core.engine.judging.context import Output, Tick, Work
 from skywatch.core.engine.judging.late import issue_late
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.outcome import Verdict
-from skywatch.core.engine.sequencing import ordering, outvoting, precedence
+from skywatch.core.engine.sequencing import ordering, outvoting, precedence, redating
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import attribution
 from skywatch.core.engine.sequencing.position import readings
@@ -124,6 +124,7 @@ def _answer(
         verdict.seq, verdict.outvoted = aircraft.next_seq, True
         verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
         chains.remember(sky, aircraft, chains.DOUBTFUL, verdict, tick.now, work.entries[0])
+        redating.note_outvoted(aircraft, message)
         aircraft.next_seq += 1
         aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
     message.role = Role.ANSWERED.value

@@ -79,7 +79,9 @@ def _sent_at(
     if copy.receiver < len(feeds):
         feed = feeds[copy.receiver]
         detour_s = paths.detour_s(feed, copy.connection, heard - reading_s)
-        if math.isnan(detour_s):  # it may have lost all its delay, or gained any
+        if feed.queued:
+            delay_s, spread_s = feed.delay_s, feed.spread_s
+        elif math.isnan(detour_s):  # it may have lost all its delay, or gained any
             delay_s, spread_s = feed.delay_s, max(feed.spread_s, feed.delay_s, UNKNOWN_SPREAD_S)
         else:
             delay_s = feed.delay_s + detour_s
@@ -90,12 +92,15 @@ def _sent_at(
 
 
 @inner
-def date(message: Message, arrival: Arrival, flags: int, behind: bool) -> None:
+def date(message: Message, arrival: Arrival, flags: int, behind: bool, queued: bool) -> None:
     """Take the time of sending from the promptest copy, unless two agree on an earlier one.
 
     A long lag may be a clock that jumped back, so one such copy alone is not believed. Once
     another bears it out, only a prompt copy can overrule them. Nor is a time believed that is
     after the message had arrived: that copy is slow, or of a repeat.
+
+    The zero of a feed that is known to be `queued` is better than any arrival that no known
+    counter bears out, which is only a bound.
     """
     sent, spread_s, lag_s = arrival.sent, arrival.spread_s, arrival.reception.lag_s
     if SAME_S < sent - message.first_seen < UNKNOWN_AGE_S:
@@ -115,8 +120,13 @@ def date(message: Message, arrival: Arrival, flags: int, behind: bool) -> None:
         rank = sent + _LAST_RESORT_S
     elif message.spread_s >= UNKNOWN_AGE_S and not flags & CLOCKED:
         sent = min(sent, message.claim.time)
-    if rank < message.rank:
-        message.rank, message.spread_s = rank, spread_s
+    better, queued = rank < message.rank, queued and not flags & HEARSAY
+    if queued and not message.queued:
+        better |= not message.clocked or message.spread_s >= UNKNOWN_SPREAD_S
+    elif message.queued and not queued:
+        better &= flags & CLOCKED != 0 and spread_s < UNKNOWN_SPREAD_S
+    if better:
+        message.rank, message.spread_s, message.queued = rank, spread_s, queued
         message.claim.time = min(sent, message.first_seen)
         message.clocked, message.fitted = flags & CLOCKED != 0, 0
     message.earliest = min(message.earliest, sent)

@@ -98,7 +98,8 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             if held:
                 message.earliest = math.inf  # a receiver does not bear out its own time
             if not message.placed:
-                dating.date(message, arrival, flags, footing == Footing.BEHIND.value)
+                queued = footing == Footing.TIED.value and feeds[reception.receiver].queued != 0
+                dating.date(message, arrival, flags, footing == Footing.BEHIND.value, queued)
             if telling or abs(message.claim.time - time) > _SLIGHT_S:
                 sky.due[slots[row]] = 0.0
     return len(receptions)

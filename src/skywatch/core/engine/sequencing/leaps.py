@@ -10,6 +10,8 @@ place bear it out. Otherwise the first of these that applies decides:
 | its place is not far along the track, and a counter or a queue agrees | the time of that place |
 | the aircraft's last message came from a queue, or its own feed is behind | a late verdict |
 | none | a `seq`, but unless one sound counter dates it, the next message is doubted too |
+
+A time can also leap back, as when a counter steps unseen. See `bring_forward`.
 """
 
 import math
@@ -36,6 +38,7 @@ from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, YOUNG
 from skywatch.core.intake.repeats import SAME_S
 
 _SLOWEST_SHARE: Final = 0.5  # of its speed, that a turn or braking leaves an unheard aircraft
+_GUESS_SIGMAS: Final = 4.0
 _QUEUE_LASTS_S: Final = 10.0  # after the last message that came from it
 
 
@@ -68,10 +71,37 @@ def take_back(aircraft: Aircraft, message: Message, copies: Rows[Copy], tick: Ti
     if near and (
         _jumps_queue(aircraft, message) or _is_counted(aircraft, own[0], message.lead_s, tick)
     ):
+        aircraft.bounded_at = max(aircraft.bounded_at, claim.time)  # or its claim has stood still
         claim.time = aircraft.last_time + message.lead_s
         message.spread_s, message.clocked = max(message.spread_s, UNKNOWN_SPREAD_S), False
         return True
     return False
+
+
+@inner
+def bring_forward(
+    aircraft: Aircraft, message: Message, copies: Rows[Copy], feeds: Rows[Feed]
+) -> bool:
+    """Redate a message that seems older than the last one, though its place is further on.
+
+    One copy's own time or arrival must agree with that place, or the error of a guessed delay.
+    """
+    claim, placed = message.claim, aircraft.last_time + message.lead_s
+    if message.repeat or not claim.time + SAME_S < aircraft.last_time < placed - SAME_S:
+        return False
+    found = message.footing == Footing.BEHIND.value and message.witness != NONE
+    found &= placed - claim.time < _GUESS_SIGMAS * message.spread_s
+    for copy in copies[message.copies : message.copies + message.count]:
+        if not copy.flags & HEARSAY:
+            sent = copy_sent_at(copy, feeds)[0]
+            came = sent + copy.lag_s * (not feeds[copy.receiver].queued)
+            found |= min(abs(sent - placed), abs(came - placed)) < timings.NEXT_SENDING_S
+    if not found or placed > message.first_seen + timings.NEXT_SENDING_S:
+        return False
+    claim.time = min(placed, message.first_seen)
+    message.spread_s, message.clocked = max(message.spread_s, UNKNOWN_SPREAD_S), False
+    message.rank, message.queued = claim.time + 2.0 * message.spread_s, False
+    return True
 
 
 @inner

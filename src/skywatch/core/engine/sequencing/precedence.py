@@ -32,7 +32,7 @@ from skywatch.core.engine.sequencing.records import (
     Stamp,
 )
 from skywatch.core.intake.clock import COUNTS_PER_S
-from skywatch.core.intake.records import BACKLOG
+from skywatch.core.intake.records import BACKLOG, CLOCKED, YOUNG
 
 TOGETHER_S: Final = 0.09
 """Messages that arrive closer than this have no order of arrival."""
@@ -247,15 +247,29 @@ def _by_one_receiver(
             if own.receiver == others.receiver:
                 counted_s = others.reading_s - own.reading_s
                 one_stream, sooner = own.connection == others.connection, _came_before(own, others)
-                if abs(counted_s - apart_s) < slack_s:
+                stepped = one_stream and (
+                    _steps_between(own, others) if sooner else _steps_between(others, own)
+                )
+                if abs(counted_s - apart_s) < slack_s and not stepped:
                     weight = 2 if one_stream and sooner == (counted_s > 0.0) else 1
                     before += weight * (counted_s > 0.0)
                     after += weight * (counted_s < 0.0)
-                elif one_stream and (
-                    own.flags & others.flags & BACKLOG or abs(_later_s(own, others)) <= _ONE_SWEEP_S
-                ):
+                elif stepped or (one_stream and _came_in_one_burst(own, others)):
                     before, after = before + 2 * sooner, after + 2 * (not sooner)
     return int(before > 2 * after + 1) - int(after > 2 * before + 1)
+
+
+@inner
+def _came_in_one_burst(copy: Copy, other: Copy) -> bool:
+    return bool(copy.flags & other.flags & BACKLOG) or abs(_later_s(copy, other)) <= _ONE_SWEEP_S
+
+
+@inner
+def _steps_between(copy: Copy, later: Copy) -> bool:
+    """Whether intake saw the counter of their one stream go back."""
+    if copy.flags & CLOCKED and later.flags & (CLOCKED | YOUNG) == YOUNG:
+        return not copy.flags & YOUNG
+    return later.reading_s < copy.reading_s and later.heard > copy.heard
 
 
 @inner

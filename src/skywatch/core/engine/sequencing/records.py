@@ -143,6 +143,7 @@ class Message(Row):
     stamp: Stamp
     moment: Int64  # in the register of its bytes, or NONE
     fitted: UInt32  # 1 more than its aircraft's `last_seq` at its last `fit`; 0 if redated
+    queued: bool  # the zero of a queued feed dates it
 
 
 MESSAGE = dtype_of(Message, padded_to=LINE)

@@ -14,7 +14,7 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.rows import Rows
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed
-from skywatch.core.engine.sequencing.dating import Arrival
+from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S, Arrival
 from skywatch.core.engine.sequencing.records import (
     ADRIFT_S,
     NONE,
@@ -26,11 +26,12 @@ from skywatch.core.engine.sequencing.records import (
 from skywatch.core.intake.clock import clock_seconds, is_time
 from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY
+from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY, YOUNG
 from skywatch.core.intake.repeats import SAME_S
 
 _MOST_HIDDEN_S: Final = 600.0  # a counter that says more has restarted
 _GROWTH_S: Final = 2.5  # of a queue since the model measured it, or on a slower connection
+_STEP_S: Final = 0.4  # less is the jitter of a floor
 _LEAST_RECEIVERS: Final = 40  # ties get as many copies as so many hear, at least
 _WAIT_STEP_S: Final = 0.125
 
@@ -38,21 +39,36 @@ _WAIT_STEP_S: Final = 0.125
 @inner
 def redate(reception: Record, feed: Record) -> None:
     """Add to its lag what intake could not see, by its `Feed` or its RADIO."""
-    if not (feed.queued or 0 <= feed.connection != reception.connection):
+    clocked, moved = reception.flags & CLOCKED, 0 <= feed.connection != reception.connection
+    if clocked and not (feed.queued or moved):
         return
     lag_s, flags = lag_by_zero(reception, feed)
     undated = reception.flags & (BACKLOG | CLOCKED | HEARSAY) == BACKLOG
     hidden_s = lag_s - reception.lag_s * (not undated)
-    if math.isnan(lag_s) or not (feed.queued or (hidden_s > LIVE_S and not undated)):
+    if math.isnan(lag_s):
         return
+    new_run = not clocked and reception.flags & YOUNG
+    if not feed.queued:
+        stale = clocked and hidden_s < -_STEP_S and lag_s > -SAME_S  # a floor from before a step
+        if undated or new_run or not (moved and (hidden_s > LIVE_S or stale)):
+            reception.flags |= YOUNG * (not (clocked or undated) and hidden_s > _STEP_S)
+            return
+    elif clocked and not moved and feed.zero + hidden_s > feed.floor + _STEP_S:
+        new_run = not _is_given_up(reception.lag_s, hidden_s, feed.queued)
     # Intake hides only a delay that it has given up on, or that was there at a redial.
     most_s = feed.queued + _GROWTH_S if feed.queued else _MOST_HIDDEN_S
-    if -SAME_S < lag_s < reception.lag_s + most_s:
+    if -SAME_S < lag_s < reception.lag_s + most_s and not new_run:
         reception.lag_s = max(lag_s, 0.0)
         reception.flags = flags | BACKLOG * (lag_s > LIVE_S)
     elif feed.queued:  # a new run, which may be as far behind
-        reception.lag_s = 0.0
+        reception.lag_s *= clocked and not moved
         reception.flags = reception.flags & (0xFF - CLOCKED - GPS_CLOCK) | BACKLOG
+
+
+@inner
+def _is_given_up(lag_s: float, hidden_s: float, queued: int) -> bool:
+    """Whether a floor has risen by just the queue that its feed had. Any other rise is a step."""
+    return lag_s < LONGEST_BATCH_S and -1.0 - _STEP_S < hidden_s - queued < _STEP_S
 
 
 @inner
@@ -112,9 +128,23 @@ def note_numbered(aircraft: Aircraft, message: Message) -> None:
     if steady:
         aircraft.steady_at = time
     placed = abs(time - aircraft.last_time - message.lead_s) < SAME_S
-    learned = tied or (steady and message.spread_s < UNKNOWN_SPREAD_S)
-    if not (learned or (placed and aircraft.bounded_at < aircraft.last_time)):
-        aircraft.bounded_at = time
+    if not (_is_dated(message) or (placed and aircraft.bounded_at < aircraft.last_time)):
+        aircraft.bounded_at = max(aircraft.bounded_at, time)
+
+
+@inner
+def note_outvoted(aircraft: Aircraft, message: Message) -> None:
+    """Of one that takes a `seq`. Unless a counter dates it, it may be old, and from a slow feed."""
+    if not (message.clocked and _is_dated(message)):
+        aircraft.bounded_at = max(aircraft.bounded_at, message.claim.time)
+
+
+@inner
+def _is_dated(message: Message) -> bool:
+    """Whether its time is more than a bound: a known feed gave it, and no copy seemed far older."""
+    learned = message.footing == Footing.STEADY.value and message.spread_s < UNKNOWN_SPREAD_S
+    agreed = message.claim.time < message.earliest + LIVE_S
+    return agreed and (learned or message.footing == Footing.TIED.value)
 
 
 @inner

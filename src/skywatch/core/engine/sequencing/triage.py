@@ -92,7 +92,9 @@ def _role(sky: Sky, slot: int, line: Array, place: int, tick: Tick, work: Work) 
     if message.fitted != aircraft.last_seq + 1:
         tracking.fit(tracks, message)
         message.fitted = aircraft.last_seq + 1
-    if leaps.is_doubted(aircraft, message, sky.copies, tick.feeds):
+    if leaps.bring_forward(aircraft, message, sky.copies, tick.feeds):
+        tracking.fit(tracks, message)
+    elif leaps.is_doubted(aircraft, message, sky.copies, tick.feeds):
         if leaps.take_back(aircraft, message, sky.copies, tick):
             message.rank += chains.KEPT_S  # so that any further copy dates it afresh
             tracking.fit(tracks, message)

@@ -18,6 +18,10 @@ LATENESS: Final = np.dtype(
         ("before_s", "f8"),  # the estimate before that
         ("spread_s", "f8"),
         ("behind_until", "f8"),
+        ("shown_s", "f8"),  # the least among its copies of messages that a zero dated
+        ("shown_at", "f8"),  # when the latest of those came
+        ("shown_until", "f8"),  # until then, another such copy is expected
+        ("shown", "?"),  # there has been one since the last estimate
         ("most_by", "u4"),
         ("copies", "i4"),
     ],
@@ -33,7 +37,12 @@ _LEAST_SPREAD_S, _MOST_SPREAD_S, _FADE = 0.3, 2.0, 0.8
 
 
 @inner
-def note(lateness: Record, late_s: float, aircraft: int) -> None:
+def note(lateness: Record, late_s: float, aircraft: int, seen: float, sure: bool) -> None:
+    if seen < lateness.shown_at - _HELD_S:  # from a log that was held up
+        return
+    if sure and seen >= lateness.shown_at and late_s > -_LEAST_SPREAD_S:
+        lateness.shown_s = min(late_s, lateness.shown_s) if lateness.shown else late_s
+        lateness.shown, lateness.shown_at = True, seen
     lateness.copies += 1
     if aircraft != lateness.most_by:
         lateness.second_s = max(lateness.second_s, min(late_s, lateness.most_s))
@@ -44,17 +53,26 @@ def note(lateness: Record, late_s: float, aircraft: int) -> None:
 @inner
 def forget(lateness: Record) -> None:
     lateness.most_s = lateness.second_s = lateness.copies = lateness.most_by = 0
+    lateness.shown = False
 
 
 @kernel
 def end_round(feeds: Array, radios: Array, now: float) -> None:
-    """The fastest hearer of a message may be slow too, so the greatest lateness is the truest."""
+    """The fastest hearer of a message may be slow too, so the greatest lateness is the truest.
+
+    But it is no greater than a zero has shown, since a loop's later lap seems late too.
+    """
     for row, feed in enumerate(feeds):
         radio = radios[row]
         if radio.behind_s and not feed.behind_until:  # from before a failover
             feed.estimate_s = feed.before_s = radio.delay_s
             feed.spread_s = _MOST_SPREAD_S
             feed.behind_until = now + _HELD_S
+        if feed.shown:
+            feed.second_s = min(feed.second_s, max(feed.shown_s, 0.0))
+            feed.shown_until = now + _HELD_S / 2
+        elif now < feed.shown_until and feed.second_s < _LEAST_SPREAD_S:
+            forget(feed)  # to come first shows nothing
         if feed.second_s > LEAST_S or feed.copies >= _ENOUGH_COPIES:
             moved_s = max(abs(feed.second_s - feed.estimate_s), _FADE * feed.spread_s)
             feed.spread_s = min(max(moved_s, _LEAST_SPREAD_S), _MOST_SPREAD_S)

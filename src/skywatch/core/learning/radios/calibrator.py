@@ -107,7 +107,7 @@ class RadioCalibrator:
         published = radios.copy()
         published["gain_db"][self._steps["idle"]] = np.nan
         behind.replace_delays(self._zeros.lateness, published)
-        delays.leave_to_zeros(published)
+        delays.leave_to_zeros(published, self._zeros.proven)
         round_radios(published, self._published)
         self._published = published
         return published

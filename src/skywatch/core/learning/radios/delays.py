@@ -40,6 +40,8 @@ def start(radios: Array) -> Array:
     for name in ("delay_s", "floor", "connection"):
         delays[name] = radios[name]
     delays["delay_s"][radios["behind_s"] > 0.0] = 0.0  # that is `behind`'s, and lapses with it
+    queued = radios["queued"] != 0
+    delays["floor"][queued], delays["connection"][queued] = np.nan, paths.ANY_CONNECTION
     delays["spread_s"] = np.where(known, radios["delay_spread_s"], 1.0)
     delays["copies"], delays["rounds"] = _ENOUGH_COPIES * known, 2 * known
     return delays
@@ -81,11 +83,17 @@ def _correct(delays: Array, known: Array, radios: Array, tied: Array) -> None:
             known[path.receiver] = True
 
 
-def leave_to_zeros(radios: Array) -> None:
-    """A queued feed's zero takes in its delay, on any path. But its counter may step unseen."""
+def leave_to_zeros(radios: Array, proven: Array) -> None:
+    """A queued feed's zero takes in its delay, on any path. But its counter may step unseen.
+
+    So its path is that of the last copy that was `proven` by a tie.
+    """
     rows = np.flatnonzero(radios["queued"])
     radios["delay_s"][rows], radios["delay_spread_s"][rows] = 0.0, _QUEUED_SPREAD_S
-    radios["floor"][rows], radios["connection"][rows] = np.nan, paths.ANY_CONNECTION
+    copies = proven[rows]
+    floors = copies["seen"] - copies["lag_s"] - copies["reading_s"]
+    radios["floor"][rows] = np.where(copies["held"], floors, np.nan)
+    radios["connection"][rows] = copies["connection"]
 
 
 @kernel

@@ -23,7 +23,7 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine.sequencing.records import bit_of
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.frames import hash_of
-from skywatch.core.intake.lag import LIVE_S, PAUSE_SHOWN_S
+from skywatch.core.intake.lag import LIVE_S, LONGEST_STEP_S, PAUSE_SHOWN_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.learning.radios import behind
@@ -31,6 +31,8 @@ from skywatch.core.model.radios import is_set_aside
 
 ENOUGH: Final = 3
 """Messages that tie a pair."""
+FRESH_RISE: Final = 0.02
+"""Each second, by which a bound from recent arrivals forgets the older ones."""
 
 _AGREED_S: Final = 0.004
 _SAME_STEP_S: Final = 0.02
@@ -40,6 +42,7 @@ _MARKED_EVERY_S: Final = 0.4 * PAUSE_SHOWN_S
 _QUIET_S: Final = 60.0  # for which a quiet feed may share no message
 _TAKES_OVER_S: Final = 0.7
 _JITTER_S: Final = 0.3  # of a steady feed's arrivals
+_PLAIN_STEP_S: Final = 0.9  # the floor of a feed whose frames come out of order can rise by less
 
 _ANCHOR: Final = np.dtype(
     [
@@ -63,6 +66,8 @@ _MESSAGE: Final = np.dtype(
         ("first", _ANCHOR),  # of its copies with a counter
         ("latest", _ANCHOR),
         ("untied", _ANCHOR),  # the latest that no zero dated
+        ("soonest", _ANCHOR),  # and the first, until one has
+        ("sure", "?"),  # a zero has dated it
     ],
     align=True,
 )
@@ -90,12 +95,14 @@ COUNTER: Final = np.dtype(
         ("bound", "f8"),  # its zero is no later, by the arrivals of two aircraft's messages
         ("lowest", "f8"),  # the same by one, which is `lowest_by`
         ("fresh", "f8"),  # the same by recent arrivals alone
+        ("usual", "f8"),  # and by its own alone, so that a steady delay is no move
         ("last", _ANCHOR),  # its leading connection's last copy
         ("marks", _ANCHOR, 2),  # two of the last few seconds, the later first
         ("proven", _ANCHOR),  # the last that bore out a tie, which shows the receiver's path
         ("late", behind.LATENESS),
         ("missed_by", "u4"),
         ("lowest_by", "u4"),
+        ("carried", "?"),  # its `bound` is from before a step that intake measured
     ],
     align=True,
 )
@@ -103,7 +110,7 @@ COUNTER: Final = np.dtype(
 
 def new_counters(count: int) -> Array:
     counters = np.zeros(count, COUNTER)
-    counters["bound"] = counters["lowest"] = counters["fresh"] = np.inf
+    counters["bound"] = counters["lowest"] = counters["fresh"] = counters["usual"] = np.inf
     return counters
 
 
@@ -150,9 +157,10 @@ def _note(
             repeating[place] = seen + _REMEMBERED_S
         once, counter = seen > repeating[place], counters[copy.receiver]
         message.seen = min(message.seen, seen)
-        tied = False
-        if copy.flags & CLOCKED and _leads(counter, copy, reading_s):
+        tied, quiet_s = False, min(abs(seen - counter.last.seen), LIVE_S)
+        if copy.flags & CLOCKED and _leads(counter, radio, copy, reading_s):
             tied = _share(radios, message, copy, reading_s, once, counters, pairs)
+            counter.usual = min(seen - reading_s, counter.usual + FRESH_RISE * quiet_s)
             if not aside:
                 _hold(message.latest if message.first.held else message.first, copy, reading_s)
         if once and copy.flags & (BACKLOG | CLOCKED) != BACKLOG:
@@ -167,6 +175,7 @@ def _message_of(messages: Array, copy: Record) -> Record:
         message.key, message.hearers = key, 0
         message.seen = message.sent = message.boldest = copy.server_time
         message.first.held = message.latest.held = message.untied.held = False
+        message.soonest.held = message.sure = False
     return message
 
 
@@ -184,10 +193,16 @@ def _time(
     sure = zeroed and (tied or radio.queued) and radio.zero + reading_s < copy.server_time
     if sure:
         sent = radio.zero + reading_s
-        if untied.held:
-            behind.note(counters[untied.receiver].late, untied.seen - untied.lag_s - sent, aircraft)
+        for anchor in (untied, message.soonest):
+            if anchor.held:
+                late_s = anchor.seen - anchor.lag_s - sent
+                behind.note(counters[anchor.receiver].late, late_s, aircraft, anchor.seen, True)
+        message.soonest.held, message.sure = False, message.sure or not is_set_aside(radio)
     elif not (zeroed and copy.clock):
-        behind.note(counters[copy.receiver].late, sent - message.sent, aircraft)
+        late = counters[copy.receiver].late
+        behind.note(late, sent - message.sent, aircraft, copy.server_time, message.sure)
+        if untied.held and not (message.soonest.held or message.sure):
+            message.soonest = untied
         _hold(untied, copy, reading_s)
     if not is_set_aside(radio):
         message.sent = min(message.sent, sent if sure else max(sent, message.boldest))
@@ -219,10 +234,13 @@ def _is_repeat(message: Record, copy: Record, reading_s: float) -> bool:
 
 
 @inner
-def _outlived(counter: Record, copy: Record, reading_s: float) -> bool:
+def _outlived(counter: Record, radio: Record, copy: Record, reading_s: float) -> bool:
     """Whether its first copy shows that a zero from an earlier calibrator is of another run."""
     if counter.last.seen or counter.bound == math.inf:
         return False
+    risen_s = copy.server_time - copy.lag_s - reading_s - radio.floor
+    if copy.connection == radio.connection and not radio.queued and risen_s > _JITTER_S:
+        return True
     return not -LIVE_S < copy.server_time - reading_s - counter.bound < copy.lag_s + _REMEMBERED_S
 
 
@@ -233,13 +251,15 @@ def _went_back_s(mark: Record, copy: Record, reading_s: float) -> float:
     Intake also lifts a floor when it gives up a queue, but then it has shown that lag for a while.
     """
     own = mark.held and mark.connection == copy.connection and mark.seen <= copy.server_time
-    soon = copy.server_time < mark.seen + PAUSE_SHOWN_S or reading_s < mark.reading_s
+    soon = copy.server_time < mark.seen + PAUSE_SHOWN_S
     unshown_s = copy.server_time - copy.lag_s - reading_s - (mark.seen - mark.reading_s)
-    return float(unshown_s) if own and soon else 0.0
+    back, risen_s = reading_s < mark.reading_s, unshown_s + mark.lag_s
+    shown = ((back or soon) and unshown_s > _JITTER_S) or (back and risen_s > _PLAIN_STEP_S)
+    return float(risen_s) if own and shown else 0.0
 
 
 @inner
-def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
+def _leads(counter: Record, radio: Record, copy: Record, reading_s: float) -> bool:
     """A slower connection would tell of a step a second time, and of the run before it."""
     last = counter.last
     own = copy.connection == last.connection and copy.server_time >= last.seen
@@ -247,12 +267,15 @@ def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
     ahead = reading_s > last.reading_s and settled
     if not (own or ahead or copy.server_time > last.seen + LIVE_S):
         return False
-    marks = counter.marks
-    back_s = max(_went_back_s(marks[0], copy, reading_s), _went_back_s(marks[1], copy, reading_s))
+    marks, back_s, bound = counter.marks, 0.0, counter.bound
+    for mark in (last, marks[0], marks[1]):
+        back_s = max(back_s, _went_back_s(mark, copy, reading_s))
     if back_s > _JITTER_S or (own and reading_s < last.reading_s - LIVE_S):
         _note_step(counter, copy.server_time, back_s)
-    elif _outlived(counter, copy, reading_s):
-        _upset(counter, copy.server_time)
+        if _PLAIN_STEP_S < back_s < LONGEST_STEP_S and radio.zero:
+            counter.bound, counter.carried = bound + back_s + SAME_S, True
+    elif _outlived(counter, radio, copy, reading_s):
+        upset(counter, copy.server_time)
     _hold(last, copy, reading_s)
     if not marks[0].held or copy.server_time > marks[0].seen + _MARKED_EVERY_S:
         marks[1] = marks[0]
@@ -311,14 +334,14 @@ def _upset_by_arrivals(anchor: Record, copy: Record, reading_s: float, counters:
     if abs(copy.server_time - anchor.seen) > _JITTER_S:
         return False
     counter, other = counters[copy.receiver], counters[anchor.receiver]
-    moved_s = abs(copy.server_time - reading_s - counter.fresh)
-    other_s = abs(anchor.seen - anchor.reading_s - other.fresh)
+    moved_s = abs(copy.server_time - reading_s - counter.usual)
+    other_s = abs(anchor.seen - anchor.reading_s - other.usual)
     if min(moved_s, other_s) > _JITTER_S or not 2 * _JITTER_S < max(moved_s, other_s) < math.inf:
         return False
-    if moved_s > other_s:
-        _note_step(counter, copy.server_time, copy.server_time - reading_s - counter.fresh)
-    else:
-        _note_step(other, anchor.seen, anchor.seen - anchor.reading_s - other.fresh)
+    seen, step_s = copy.server_time, copy.server_time - reading_s - counter.usual
+    if moved_s <= other_s:
+        counter, seen, step_s = other, anchor.seen, anchor.seen - anchor.reading_s - other.usual
+    _note_step(counter, seen, step_s * (step_s > LIVE_S))  # less may be one copy's delay
     return True
 
 
@@ -368,7 +391,7 @@ def _share_step(
         counter, at, step_s = counters[row], counters[other].stepped_at, counters[other].step_s
         across = max(pair.since, counter.upset_at) < at - PAUSE_SHOWN_S and seen < at + _QUIET_S
         across &= counter.stepped_at < at - _QUIET_S
-        if across and _JITTER_S < step_s < seen - read_s - counter.bound + _JITTER_S:
+        if across and _JITTER_S < step_s < seen - read_s - counter.usual + _JITTER_S:
             _note_step(counter, seen, step_s)
             counter.stepped_at = at
 
@@ -388,17 +411,17 @@ def _miss(counter: Record, seen: float, aircraft: int, rise_s: float) -> None:
     if not counter.missed_at or abs(rise_s - counter.missed_s) > _SAME_STEP_S:
         counter.missed_at, counter.missed_by, counter.missed_s = seen, aircraft, rise_s
     elif aircraft != counter.missed_by:
-        _upset(counter, max(counter.missed_at, seen))
+        upset(counter, max(counter.missed_at, seen))
 
 
 @inner
 def _note_step(counter: Record, seen: float, step_s: float) -> None:
     counter.stepped_at, counter.step_s = seen, step_s
-    _upset(counter, seen)
+    upset(counter, seen)
 
 
 @inner
-def _upset(counter: Record, seen: float) -> None:
-    counter.upset_at, counter.missed_at = seen, 0.0
+def upset(counter: Record, seen: float) -> None:
+    counter.upset_at, counter.missed_at, counter.carried = seen, 0.0, False
     counter.marks[0].held = counter.marks[1].held = False
-    counter.bound = counter.lowest = counter.fresh = math.inf
+    counter.bound = counter.lowest = counter.fresh = counter.usual = math.inf

@@ -29,7 +29,6 @@ _SAME_S: Final = 0.05  # a tie that is this near to what is known only refines i
 _NEAR_S: Final = 0.3  # bounds that agree
 _FEWEST_BOUNDS, _ONE_MORE_IN = 3, 32  # so that a few forgers cannot make a large group late
 _INHERITED_BACKERS: Final = 16
-_FRESH_RISE: Final = 0.02
 _STANDS_S: Final = 120.0
 _KEPT_S, _STEP_S = 300, 64
 _QUEUE_S, _QUEUE_HELD_S = 1.0, 10.0
@@ -46,6 +45,7 @@ _ZERO: Final = np.dtype(
         ("pulls", "i4"),
         ("root", "i4"),
         ("size", "i8"),
+        ("belied", "i8"),  # of a root: how many members that stepped would keep their zeros
         ("backers", "i8"),  # the largest group that it has been in, on this run
         ("grounded", "?"),  # of a root: some member has a zero, or is not known to be slow
         ("tied", "?"),  # in this round
@@ -95,6 +95,10 @@ class Zeros:
         return paths[:count]
 
     @property
+    def proven(self) -> Array:
+        return np.asarray(self._counters["proven"])
+
+    @property
     def lateness(self) -> Array:
         return np.asarray(self._counters["late"])
 
@@ -130,11 +134,11 @@ def _join(pairs: Array, counters: Array, zeros: Array, radios: Array, now: float
                 _unite(zeros, pair.one, pair.two, pair, pair.apart_s)
     for row, zero in enumerate(zeros):
         zero.root, zero.offset = _find(zeros, row)
-        zero.grounded = False
+        zero.grounded, zero.belied = False, 0
     for row, zero in enumerate(zeros):
         slow = radios[row].queued != 0 or radios[row].behind_s > 0.0
         zeroed = ties.has_zero(radios[row], counters[row])
-        zeros[zero.root].grounded |= zeroed or not slow
+        zeros[zero.root].grounded |= zeroed or counters[row].carried or not slow
         if zero.backers and not zeroed:
             zero.backers, zero.former = 0, zero.zero
         zero.offset += 0.5 * zero.pull_s / max(zero.pulls, 1)
@@ -167,7 +171,7 @@ def _level(zeros: Array, bounds: Array, order: Array, levels: Array) -> None:
     while first < len(order):
         root = zeros[order[first]].root
         group = order[first : first + zeros[root].size]
-        enough = min(_FEWEST_BOUNDS + len(group) // _ONE_MORE_IN, len(group) // 2 + 1)
+        enough = _enough(len(group))
         levels[root] = bounds[group[len(group) // 2]]
         for place in range(enough - 1, len(group) // 2):
             if bounds[group[place]] - bounds[group[place - enough + 1]] < _NEAR_S:
@@ -176,11 +180,25 @@ def _level(zeros: Array, bounds: Array, order: Array, levels: Array) -> None:
         first += len(group)
 
 
+@inner
+def _enough(members: int) -> int:
+    return min(_FEWEST_BOUNDS + members // _ONE_MORE_IN, members // 2 + 1)
+
+
+@inner
+def _belies(counter: Record, zero: Record, level: float, now: float) -> bool:
+    """One that stepped would keep its zero only if those that give the level had too, unseen."""
+    stepped = now < counter.stepped_at + _PAIRED_S and counter.step_s > _NEAR_S
+    return bool(stepped and abs(level + zero.offset - zero.former) <= 2.0 * _SAME_S)
+
+
 @kernel
 def _move(
     counters: Array, zeros: Array, levels: Array, fresh: Array, now: float, elapsed_s: float
 ) -> None:
-    for zero in zeros:
+    for row, zero in enumerate(zeros):
+        if counters[row].carried:
+            zeros[zero.root].belied += _belies(counters[row], zero, levels[zero.root], now)
         splinter = 2 * zeros[zero.root].size <= zero.backers
         if splinter and levels[zero.root] + zero.offset > zero.zero + _QUEUE_S:
             zeros[zero.root].grounded = False
@@ -188,9 +206,11 @@ def _move(
         counter, level = counters[row], levels[zero.root]
         group = zeros[zero.root]
         zero.tied = group.size > 1 and group.grounded and level < math.inf
-        if now < counter.stepped_at + _PAIRED_S and counter.step_s > _NEAR_S:
-            # It would keep its zero only if those that give the level had stepped too, unseen.
-            zero.tied &= abs(level + zero.offset - zero.former) > 2.0 * _SAME_S
+        if _belies(counter, zero, level, now):
+            zero.tied = False
+        elif group.belied >= _enough(group.size):
+            zero.tied = False
+            ties.upset(counter, now)
         if zero.tied:
             zero.zero, zero.backers = level + zero.offset, max(zero.backers, group.size)
             behind_s = fresh[zero.root] - level
@@ -200,7 +220,7 @@ def _move(
                 counter.bound = counter.lowest = max(counter.bound, zero.zero + behind_s)
         counter.bound += _DRIFT * elapsed_s
         counter.lowest += _DRIFT * elapsed_s
-        counter.fresh += _FRESH_RISE * elapsed_s
+        counter.fresh += ties.FRESH_RISE * elapsed_s
 
 
 @kernel

@@ -238,7 +238,8 @@ def _may_be_slow(aircraft: Aircraft, arrival: Arrival, tick: Tick) -> bool:
 @inner
 def _may_have_stepped(arrival: Arrival, tick: Tick) -> bool:
     row = arrival.reception.receiver
-    return bool(row < len(tick.feeds) and tick.feeds[row].queued)
+    queued = row < len(tick.feeds) and tick.feeds[row].queued
+    return bool(queued and tick.feeds[row].connection != arrival.reception.connection)
 
 
 @inner
