@@ -49,7 +49,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
-- [slow-line-backlog-unjudged](slow-line-backlog-unjudged.md): A backlog from a slow line was taken for a flood
 - [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
 - [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
@@ -420,6 +419,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [slow-drag-bends-clocks](slow-drag-bends-clocks.md): Clocks followed a slow drag-off of a holding stack, which stayed clean 6 km out
 - [slow-drain](slow-drain.md): A backlog drained at one fixed rate
 - [slow-feeds-level-themselves](slow-feeds-level-themselves.md): Slow feeds that were tied only to each other passed for prompt
+- [slow-line-backlog-unjudged](slow-line-backlog-unjudged.md): A backlog from a slow line was taken for a flood
 - [slow-link-says-live](slow-link-says-live.md): On a slow line, old verdicts came with `delayed: false`
 - [slow-second-connection-quarantines](slow-second-connection-quarantines.md): A connection that stayed 12 s behind was taken for a second station
 - [slow-store-never-takes](slow-store-never-takes.md): A slow store could never take a large file

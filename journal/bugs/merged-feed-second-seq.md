@@ -21,9 +21,13 @@ Equal bytes within a quarter of that and 0.3 s, with no other message of that ai
 `benchmarks.repeats` is as before, but for 3 more merged repeats in 397,000 messages with no clocks, which no receiver had shown.
 Measuring the distance by the feed's rate of frames was set aside untried, since a connection that begins with a burst has no rate.
 
-**What is left.** Two radios pass on one message, or one radio hears it twice and is slow with the first. The safe answer is a spare verdict. A feed that hears few aircraft has too few positions to measure by: 57 of those 88 came from one with 20 a second. Radios that are over 0.3 s apart are not helped either.
-Untried: setting a feed aside if it alone keeps doubling what other hearers bring once.
+**Second fix.** The rest came from a quiet feed, and from every feed's first two seconds, which have too few positions to measure by. All that we traced had both copies in one batch.
+A batch holds what was heard since the one before. If that is under 0.4 s, and no burst, it is too short for two sendings. So equal bytes in it, at two levels and with no other message of that aircraft between, are an echo.
+That needs no learning. In a world of 28,450 messages, 80 spare verdicts became 1.
 
-Tests: tests/core/intake/test_repeats.py, and tests/core/engine/test_merged_feeds.py, which allows spare verdicts for 0.5% of messages, and only for those that a second radio doubled.
+A draining queue can put a true repeat in such a batch, and it then gets no verdict of its own.
 
-**Still open.** Bytes that were sent once are owed one `seq`, and a cure is untried. An expected failure in test_merged_feeds.py allows no spare.
+**Open.** In the one that is left, both radios gave the same level. Not asking for two levels cured it, but then backlogs that no burst gave away lost copies as echoes. So did waiving that only for feeds that had just doubled others.
+Radios that are over 0.3 s apart are not helped either.
+
+Tests: tests/core/intake/test_repeats.py, and tests/core/engine/test_merged_feeds.py, where an expected failure allows no spare.

@@ -15,9 +15,10 @@ What a feed does not send is the most that can be queueing, so this pays for any
 leaves nothing unused, and the tests of floods admit the same numbers as before. For a first backlog, a counter that gains
 on the server's clock earns for that time, up to ten minutes in a feed's life.
 
-The cost: a feed that has been honest for ten minutes now has the credit that only a silent one had. A first backlog with no
-counter still has only 20,000 beyond the savings, since nothing tells it from a flood.
+The cost: a feed that has been honest for ten minutes now has the credit that only a silent one had.
 
 Tests: `test_a_backlog_from_a_line_that_was_only_slow_is_no_flood` and the next, in tests/core/intake/test_feeders.py.
 
-**Still open.** The rest of a first backlog with no counter is recorded, but not judged. Judging the copies that other receivers bear out is untried. The second test's case with no counter is expected to fail.
+**A first backlog with no counter** had only 20,000 beyond the savings, and the rest was recorded but not judged. Nothing tells it from a flood, so it now takes the same loan without showing a gain.
+That gives an attacker nothing, since a forged counter could already claim it. The cost is that a flood with no counter has 1.2 million more copies judged, once in each feed's life,
+and is quarantined that much later. The limits for each address stand. `test_a_flood_with_no_counter_passes_for_one_backlog_and_no_more` holds it to that.

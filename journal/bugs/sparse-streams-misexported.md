@@ -78,6 +78,22 @@ that keeps the one without doubling the other. The doubled rows are not all trac
 be split by receiver, and not by aircraft. No paused node is needed: a plain redial from a path that is 2 s slower drops 11 of 5,080 receptions, or 29 at constant levels.
 At 2335af33 it dropped 20 and 47. test_stamps.py has an expected failure for the drops, and one for the doubling.
 
+**Handing over.** Most of those drops had a plainer cause. Two rows that are the only ones of their bytes were joined even if their stamps differed, since a repeat would have come twice on one connection.
+That does not hold if one came before the second connection opened, and the other after the first had closed. Such rows now need stamps that agree.
+And where two connections overlap by less than a path can be slow, a line-up that nothing proves needs rows that came within 0.1 s, and must run to the end of one series.
+
+Dropped / doubled, on seeds 500 up, with levels within 0.5 dB:
+
+| the old path is | 1 aircraft (16,706 rows): before | after | 2 (33,456): before | after | 20 (84,074): before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 s slower, with no overlap | 67 / 0 | 18 / 0 | 76 / 0 | 3 / 0 | 72 / 0 | 0 / 0 |
+| 1 s slower | 37 / 0 | 23 / 0 | 40 / 0 | 8 / 0 | 34 / 0 | 0 / 0 |
+| 1 s slower, and overlaps by 1 s | 7 / 0 | 3 / **296** | 21 / 0 | 0 / **461** | 38 / 0 | 0 / **268** |
+| 1 s slower, and overlaps by 3 s | 1 / 0 | 0 / **187** | 21 / 0 | 0 / **74** | 38 / 0 | 0 / 0 |
+
+The doubled rows are the price of keeping both in doubt. What still drops is a repeat that arrives with the old connection's last row, at the same level.
+A true overlap of equal paths sends the same, and the tests require that to be exported once.
+
 The first table's 36 are probably rounding: an age is known only to a fifth.
 
 Tests: `test_a_sparse_feed_loses_nothing_and_is_doubled_only_by_dialling_a_paused_node` in tests/history/archive/test_stamps.py, and

@@ -27,7 +27,7 @@ def test_a_second_radios_copy_seldom_adds_a_verdict_and_nothing_else_does():
     numbered, sent = numbered_and_sent(merged=0.1)
     spare = numbered - Counter(sent["body"].tolist())
     assert spare <= Counter(np.repeat(sent["body"], sent["forged"]).tolist())
-    assert spare.total() < 0.005 * numbered.total()
+    assert spare.total() < 0.0001 * numbered.total()
 
 
 @pytest.mark.xfail(reason="merged-feed-second-seq", strict=True, raises=AssertionError)

@@ -189,18 +189,21 @@ def test_a_backlog_from_a_line_that_was_only_slow_is_no_flood(clocked):
     assert not np.any(take_all(frames).receptions["flags"] & (EXCESS | HEARSAY))
 
 
-_UNJUDGED = pytest.mark.xfail(
-    reason="slow-line-backlog-unjudged", strict=True, raises=AssertionError
-)
-
-
-@pytest.mark.parametrize("clocked", [True, pytest.param(False, marks=_UNJUDGED)])
+@pytest.mark.parametrize("clocked", [True, False])
 def test_a_backlog_that_is_the_first_thing_sent_is_no_flood(clocked):
     heard, addresses = traffic(590, 120, heard_share=1.0)
     frames = frames_of(
         flushed(START + 590 + (heard - START) / 60), counter(heard) * clocked, addresses=addresses
     )
     assert not np.any(take_all(frames).receptions["flags"] & (EXCESS | HEARSAY))
+
+
+def test_a_flood_with_no_counter_passes_for_one_backlog_and_no_more():
+    heard = heard_times(30, rate=60_000)
+    frames = frames_of(flushed(heard), 0, addresses=np.arange(len(heard)) % 3000)
+    admitted = np.count_nonzero(take_all(frames).receptions["flags"] & EXCESS == 0)
+    free = floods.FIRST_CREDIT + floods.ALL_FREE_COPIES + 30 * floods.ALL_COPIES_PER_S
+    assert admitted == pytest.approx(free + floods.MOST_CREDIT, rel=0.01)
 
 
 @pytest.mark.parametrize("is_one_station", [True, False])

@@ -120,6 +120,14 @@ def test_a_feed_that_redials_onto_a_faster_path_loses_nothing():
     assert errors([(0, 20, 2, 0), (20, 99, 0, 0)], 2, 0.5)[0] == 0
 
 
+@pytest.mark.parametrize(("aircraft", "overlap_s"), [(20, 0), (20, 1), (20, 3), (2, 3)])
+def test_bytes_that_come_once_before_a_redial_onto_a_faster_path_and_once_after_are_both_kept(
+    aircraft, overlap_s
+):
+    plan = [(0, 20 + overlap_s, 1, 0), (20, 99, 0, 0)]
+    assert not any(errors(plan, aircraft, 0.5, seed)[0] for seed in range(5))
+
+
 @pytest.mark.parametrize("level_db", [0.5, 0.0])
 @pytest.mark.parametrize("way", [1, -1])
 def test_no_more_are_doubled_than_came_as_the_second_connection_was_made(way, level_db):

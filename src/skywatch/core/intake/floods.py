@@ -104,7 +104,7 @@ def admit_address(view: Record, sighting: Record, key: int, time: float) -> bool
 
 
 @inner
-def admit_copy(view: Record, sighting: Record, time: float) -> int:
+def admit_copy(view: Record, sighting: Record, time: float, counted: bool) -> int:
     """0 if it is free, BACKLOG if it costs credit, or EXCESS."""
     if not view.metered:
         view.credit, view.earned = FIRST_CREDIT, time
@@ -117,6 +117,8 @@ def admit_copy(view: Record, sighting: Record, time: float) -> int:
     free_spent = _spent(sighting.free_spent, COPIES_PER_S, FREE_COPIES, time)
     all_spent = _spent(view.free_spent, ALL_COPIES_PER_S, ALL_FREE_COPIES, time)
     is_free = max(free_spent, all_spent) <= time
+    if not (is_free or counted) and view.credit < 1.0:
+        view.credit += CREDIT_PER_S * _borrow_s(view, _FLUSH_S)
     if spent > time or (not is_free and view.credit < 1.0):
         return EXCESS
     sighting.spent = spent
@@ -158,7 +160,13 @@ def _lend_s(view: Record, offset: float) -> float:
     gained_s = view.offset - offset
     if gained_s > 0.0 or gained_s < -_JUMP_S:
         view.offset = offset
-    lent_s = min(gained_s, LONGEST_BACKLOG_S - view.lent_s) if 0.0 < gained_s < _JUMP_S else 0.0
+    return _borrow_s(view, gained_s) if 0.0 < gained_s < _JUMP_S else 0.0
+
+
+@inner
+def _borrow_s(view: Record, wanted_s: float) -> float:
+    """A feed with no counter can show no gain, and may take as much as a forged one could claim."""
+    lent_s = min(wanted_s, LONGEST_BACKLOG_S - view.lent_s)
     view.lent_s += lent_s
     return float(lent_s)
 

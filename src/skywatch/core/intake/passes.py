@@ -189,7 +189,7 @@ def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
         rate.note_step(feed.rate, reading_s - sighting.reading_s)
         cadence.note_step(feed.cadence, reading_s - sighting.reading_s)
         sighting.reading_s, feed.seen.time, feed.seen.address = reading_s, time, key & 0xFFFFFF
-    flags = floods.admit_copy(feed.seen, sighting, time)
+    flags = floods.admit_copy(feed.seen, sighting, time, is_time(frame.clock))
     if flags == EXCESS:
         impose(feed.quarantine, Reason.COPY_FLOOD, time)
     return flags | turn
@@ -202,7 +202,7 @@ def _count(frame: Record, feed: Record, sighting: Record, reading_s: float) -> i
     body = big_endian(frame.data, 4, 11)
     believed_s = math.nan if feed.rate.wrong or feed.drift.wrong else reading_s
     is_next = feed.seen.address == sighting.key & 0xFFFFFF
-    return repeats.count(sighting.last, feed, body, frame.server_time, believed_s, is_next)
+    return repeats.count(sighting.last, feed, frame, body, believed_s, is_next)
 
 
 @kernel

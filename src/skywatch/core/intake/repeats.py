@@ -9,6 +9,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
+from skywatch.core.intake import spans
 from skywatch.core.intake.records import HEARSAY, MOST_TURNS, TURN
 
 SAME_S: Final = 0.2
@@ -27,6 +28,7 @@ LAST_SENT = np.dtype(
         ("time", "f8"),
         ("reading_s", "f8"),  # NaN with no counter
         ("turn", "u1"),
+        ("signal", "u1"),
         ("connection", "u2"),
         ("place", "u4"),  # among its feed's positions; 0 if there has been none
     ],
@@ -36,14 +38,16 @@ LAST_SENT = np.dtype(
 
 
 @inner
-def count(lasts: Array, feed: Record, body: int, time: float, reading_s: float, next_: bool) -> int:
+def count(
+    lasts: Array, feed: Record, frame: Record, body: int, reading_s: float, next_: bool
+) -> int:
     """Take in a position. `lasts` has both parities. `next_` if the feed's last had its address.
 
     Returns the flags for its turn, and HEARSAY if it only echoes the last.
     """
     next_, feed.last_body = next_ and body == feed.last_body, body
     last, other = lasts[body >> _PARITY_BIT & 1], lasts[~body >> _PARITY_BIT & 1]
-    feed.positions += 1
+    feed.positions, time = feed.positions + 1, frame.server_time
     since = feed.positions - last.place
     spacing = feed.spacing if feed.spacing else float(feed.positions)
     # Another radio's copy comes far sooner in the stream than any aircraft's next message does.
@@ -55,7 +59,7 @@ def count(lasts: Array, feed: Record, body: int, time: float, reading_s: float, 
         if last.connection != feed.connections:  # it may be sending the same frames again
             turn += last.turn * (counted and step_s >= SAME_S)
         elif counted:
-            echo = abs(step_s) < SAME_S
+            echo = abs(step_s) < SAME_S and other.place < last.place  # or else it stepped back
             turn = last.turn + (not echo)
         elif waited_s >= _LATER_SWEEP_S:
             echo = near and waited_s < _NEXT_SWEEP_S
@@ -65,10 +69,20 @@ def count(lasts: Array, feed: Record, body: int, time: float, reading_s: float, 
             # original, and merged radios double much of what they hear.
             doubled = not next_ and last.turn == 1
             echo = next_ or near or feed.doubling >= _ECHOING
+            second_radio = doubled and other.place < last.place and frame.signal != last.signal
+            echo |= second_radio and _is_one_short_batch(feed, last.time)
             turn = last.turn + (not echo)
     feed.doubling += (doubled - feed.doubling) / _ECHO_MEMORY
     if last.place and not echo and turn != 2:  # a second turn may be an echo all the same
         feed.spacing = spacing * (_SPACING_UP if since > spacing else _SPACING_DOWN)
     last.body, last.time, last.reading_s, last.place = body, time, reading_s, feed.positions
-    last.turn, last.connection = min(turn, MOST_TURNS), feed.connections
+    last.turn, last.connection, last.signal = min(turn, MOST_TURNS), feed.connections, frame.signal
     return int(TURN * (last.turn - 1) + HEARSAY * echo)
+
+
+@inner
+def _is_one_short_batch(feed: Record, since: float) -> bool:
+    """Whether all that came from then on is of one batch, too short for two sendings."""
+    batch = feed.batch
+    covers_s = batch.gap_s * (batch.usual_s > 0.0) + batch.ended - batch.began
+    return since >= batch.began and covers_s < 2.0 * SAME_S and not spans.in_burst(feed.pace)

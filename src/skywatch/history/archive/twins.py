@@ -29,6 +29,7 @@ _COMPARED, _TELLING_CHANGES = 16, 4  # rows of two series, and changes of level 
 _SURE_CHANGES: Final = 7  # all different, are enough with no other sign that both had connected
 _ECHOED_CHANGES: Final = 2  # are enough where the stamps and intervals agree too
 _SLOWER_S: Final = 10.0  # a path may be, and so seem to begin after another has ended
+_AT_ONCE_S: Final = 0.1  # two nodes' sweeps
 _NONE: Final = -1
 
 _ROW: Final = np.dtype(
@@ -165,6 +166,7 @@ def _allow_other_stamp(row: Record, other: Record) -> None:
     """For the only two rows of their bytes. Had a repeat come while both connections existed, one
     would have it twice. So if their stamps differ, one connection has left out other frames."""
     covered = _would_have_both(row, other) and _would_have_both(other, row)
+    covered &= _is_undated(row) or _is_undated(other) or not _may_be_either_side(row, other)
     if covered and not _stamps_agree(row, other):
         row.stamp, row.sequel, row.telling = stamps.FIRST, stamps.FIRST, False
 
@@ -262,6 +264,8 @@ def _overlap(
         else:
             alone = own[1] - own[0] == other[1] - other[0] == 1
             fits = length > 0 and (alone or apart_s <= LIVE_S)
+            if not alone and _may_hand_over(row, rows[twin]):
+                fits &= apart_s < _AT_ONCE_S and length == most
             if fits and last + 1 < place + _COMPARED:
                 fits = not _lacks_repeat(rows, last, last_twin, other[1])
                 fits &= not _lacks_repeat(rows, last_twin, last, own[1])
@@ -269,6 +273,21 @@ def _overlap(
         if (fits or proven) and (best == _NONE or (proven, length == most, merit) > best_rank):
             best, best_rank = twin, (proven, length == most, merit)
     return best, best_rank[0]
+
+
+@inner
+def _may_hand_over(row: Record, other: Record) -> bool:
+    """Whether their connections may only seem to overlap, as the older one's path was slower."""
+    old, new = (row, other) if row.opened < other.opened else (other, row)
+    return bool(old.stamp and old.opened < new.opened - LIVE_S and old.closed < new.opened + LIVE_S)
+
+
+@inner
+def _may_be_either_side(row: Record, other: Record) -> bool:
+    """Whether one can have been heard before both connections existed, and the other after."""
+    old, new = (row, other) if row.opened < other.opened else (other, row)
+    before = old.opened < new.opened - LIVE_S and _sent(old) < new.opened + LIVE_S
+    return bool(before and _sent(new) > old.closed - LIVE_S)
 
 
 @inner
