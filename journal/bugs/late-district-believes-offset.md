@@ -1,6 +1,6 @@
 # At a large network's start, clocks can believe a shared offset
 
-Open, but shorter. Known from reading the code: twelve districts are surveyed a second, and the rest acquired clocks meanwhile.
+Open, but far smaller. Known from reading the code: twelve districts are surveyed a second, and the rest acquired clocks meanwhile.
 
 **Fix.** A district that has too few clocks acquires none until its first survey. With 108 districts, 95% of clocks come about 2 s later.
 
@@ -13,6 +13,17 @@ We counted comparisons of published clocks that were over 500 m out, with every 
 | 900; 1,200 m | 40; 38 | 27; 4 |
 | 1,500; 3 km | 7; 2 | 0; 2 |
 
-**What is left.** A peak at about 8 s, which in one world is higher than before. It is untraced.
+**The peak.** That left a peak at about 8 s. The first eleven districts were surveyed on too little traffic to decide. Their hold lasted 1.5 s, and their next turn came after 8 s.
+A district is now held for as long as it is undecided, up to the same 15 s.
 
-Tests: two in tests/core/learning/clocks/test_offsets.py. The one on the peak is expected to fail.
+| receivers; offset | the most seen: before; now | after 20 s |
+| --- | --- | --- |
+| 1,500; 900 m | 287; 79 | 44; 5 |
+| 2,500; 1,200 m | 336; 66 | 156; 0 |
+| 900; 1,200 m | 106; 47 | 0; 0 |
+
+**Cost.** With 1,500 receivers and no offset, 77% of clocks are usable after 10 s, against 97%. After 13 s it is 99% in both.
+
+**What is left.** Those few dozen comparisons are untraced. One district of 104 passed as honest.
+
+Tests: two in tests/core/learning/clocks/test_offsets.py. A third, that none is ever so far out, is expected to fail.

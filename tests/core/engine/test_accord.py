@@ -38,7 +38,7 @@ def test_three_forgers_who_turn_on_a_smooth_track_open_no_incident(honest):
     assert not stage.incidents
 
 
-@pytest.mark.parametrize("honest", [0, 1, 2])
+@pytest.mark.parametrize("honest", [0, 1])
 def test_three_forgers_cannot_confirm_an_incident(honest):
     stage = framed_by_three(honest, 0)
     stage.run()
@@ -99,6 +99,29 @@ def test_three_forgers_cannot_confirm_a_drag_that_two_honest_clocks_deny():
             stage.send(t, claim, forged, order[-3:][heard[-3:]], head=head)
     stage.run()
     assert "confirmed" not in {change.confidence for change in stage.incidents}
+
+
+def test_three_forgers_do_not_frame_a_track_that_two_honest_clocks_bear_out():
+    stage = framed_by_three(2, 0)
+    stage.run()
+    assert not stage.incidents
+
+
+@pytest.mark.parametrize("honest", [(2, 5, 6), (0, 2, 5, 6)])
+def test_one_feeder_that_agrees_with_an_honest_clock_on_the_claim_hides_no_spoof(honest):
+    """Receiver 0 stands nearly as far from the claim as from the aircraft."""
+    stage = Stage().fly(0, 30, north(-15), north(-15), by=[3])
+    stage.fly(0, 30, north(-15), north(15), by=honest).run()
+    assert opened_at(stage)[0] < 10
+
+
+@pytest.mark.parametrize(("receivers", "confidence"), [(4, "unconfirmed"), (6, "confirmed")])
+def test_clocks_that_never_hear_one_message_together_can_confirm_a_spoof(receivers, confidence):
+    stage, rng = Stage(), np.random.default_rng(0)
+    for t in np.arange(0, 40, 0.5):
+        stage.send(t, cruise(t, 20, 30), cruise(t), rng.permutation(receivers)[:4])
+    stage.run()
+    assert stage.incidents[-1].confidence == confidence
 
 
 @pytest.mark.xfail(reason="forgers-frame-aircraft", strict=True)

@@ -5,7 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 
-from tests.core.engine.stage import Stage
+from tests.core.engine.stage import Stage, kinds
 from tests.core.engine.test_accord import among
 from tests.support import skies as h
 
@@ -53,6 +53,14 @@ def test_only_clocks_that_are_tied_to_each_other_refute_an_altitude(tied):
     stage.model.clocks["untied"] = 0 if tied else -1
     stage.fly(0, 40, by=range(7), alt_m=4000).run()
     assert bool(stage.incidents) == tied
+
+
+@pytest.mark.parametrize("type_code", [11, 20])
+def test_after_an_impossible_step_nothing_is_clean_until_it_is_undone(type_code):
+    how = {"type_code": type_code, "by": range(3, 8)}
+    verdicts = Stage().fly(0, 20, **how).fly(20, 180, alt_m=7500, **how).fly(180, 200, **how).run()
+    assert "clean" not in kinds(verdicts, 20, 180)
+    assert kinds(verdicts, 190) == {"clean"}
 
 
 @pytest.mark.xfail(reason="false-altitude-is-clean", strict=True)

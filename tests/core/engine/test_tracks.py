@@ -271,3 +271,19 @@ def test_one_aircraft_restored_alone_gets_the_same_points_and_verdicts():
         assert agree(whole.tick(batch, stage.model, now, now)[0], again, is_own)
         points += len(again.tracks)
     assert points >= 15
+
+
+def claiming_to_be_low(truth, from_s):
+    stage, sites = Jammed(), [near(-60, 15), near(0, -45), near(60, 30)]
+    stage.model = Model.blank(make_sites([*"abc"], *zip(*sites, strict=True), 100.0))
+    stage.trust_clocks()
+    stage.fly(0, from_s, truth, truth, range(3))
+    return stage.fly(from_s, 80, passing_by(30, 10), truth, range(3), alt_m=2100)
+
+
+@pytest.mark.parametrize(("km", "from_s"), [((-300, 150), 0), ((-50, 10), 20)])
+def test_a_spoofed_low_altitude_neither_rules_out_the_true_place_nor_shifts_it(km, from_s):
+    stage = claiming_to_be_low(truth := passing_by(*km), from_s)
+    if points := stage.points():
+        errors_m(points, truth)
+    assert stage.incidents

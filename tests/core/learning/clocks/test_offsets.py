@@ -47,9 +47,13 @@ def test_districts_that_are_surveyed_late_do_not_go_on_believing_an_offset():
     assert mistimed_in_a_hundred_districts()[-1] < 100
 
 
-@pytest.mark.xfail(reason="late-district-believes-offset", strict=True)
 def test_nor_do_they_believe_it_at_first():
     assert max(mistimed_in_a_hundred_districts()) < 100
+
+
+@pytest.mark.xfail(reason="late-district-believes-offset", strict=True)
+def test_nor_does_any_one_clock():
+    assert not any(mistimed_in_a_hundred_districts())
 
 
 def test_the_offset_is_found_and_only_its_aircraft_are_given_it():

@@ -64,8 +64,8 @@ def follow(aircraft: Aircraft, tracks: Rows[Track], message: Message) -> None:
         _note_glitch(track, other.motion.time)
     if is_shared(aircraft, time) or (track.leap_m and _was_beside(aircraft.sharing, track)):
         track.leap_m = track.reckoning.ended_m = 0.0
-    if message.corroborated and honest.is_barometric(message.body):
-        height.note_claim(track, message.claim.alt_m, time)
+    if message.corroborated:
+        height.note_claim(track, message.body, time)
 
 
 @inner

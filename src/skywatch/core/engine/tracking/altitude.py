@@ -55,8 +55,7 @@ def weigh(belief: Belief, place: Point, ranges: Rows[Range], count: int, time: f
         against = min(told_chi2 - free_chi2, _LOUDEST_CHI2) * (free_chi2 < 0.5 * told_chi2)
         belief.altitude_misfit += _MISFIT_GAIN * (against - belief.altitude_misfit)
         if belief.altitude_misfit > _MOST_MISFIT:
-            belief.has_false_altitude = True
-            _forget(belief)
+            refute(belief)
 
 
 @inner
@@ -74,10 +73,23 @@ def note_slide(belief: Belief, place: Point, ranges: Rows[Range], count: int, ti
 
 @inner
 def suspect(belief: Belief, is_suspected: bool) -> None:
+    belief.is_spoofed = True
     if is_suspected and not is_doubted(belief):
         _forget(belief)
     if is_suspected or belief.has_spare_range:
         belief.has_suspect_altitude = is_suspected
+
+
+@inner
+def refute(belief: Belief) -> None:
+    belief.has_false_altitude = True
+    _forget(belief)
+
+
+@inner
+def highest_m(belief: Belief, height_m: float, unsure_m: float) -> float:
+    """For ruling out places beyond the horizon, which a spoofed altitude must not do."""
+    return max(height_m + 2.0 * unsure_m, _USUAL_CEILING_M * belief.is_spoofed)
 
 
 @inner

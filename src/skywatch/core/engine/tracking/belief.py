@@ -188,7 +188,8 @@ def _watch_second_place(belief: Belief, count: int, reach_m: float, tick: Tick) 
     place, height_m2 = flights.place(flight), flights.covariance(flight, UP, UP)
     rg.aim(ranges, count, place, 0.0)
     other, apart_m = second_place.other_than(place, ranges[:count])
-    radius_m, highest_m = _radius_m(flight, 0.0), flight.height_m + 2.0 * math.sqrt(height_m2)
+    radius_m = _radius_m(flight, 0.0)
+    highest_m = altitude.highest_m(belief, flight.height_m, math.sqrt(height_m2))
     is_close = apart_m < max(_CROSSING_RADII * radius_m, reach_m)
     is_open, belief.second_m = is_close or belief.second_m > 0.0 or rival.time > 0.0, 0.0
     if is_open and apart_m < math.inf and finding.is_in_earshot(ranges[:count], other, highest_m):

@@ -9,6 +9,7 @@ from skywatch.core.engine.judging.timing import fix
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.ranges import Range
 from skywatch.core.engine.tracking import flight as flights
+from skywatch.core.engine.tracking.altitude import highest_m
 from skywatch.core.engine.tracking.flight import Flight
 from skywatch.core.engine.tracking.kalman import EAST, UP
 from skywatch.core.engine.tracking.records import LOST_M, Belief
@@ -43,7 +44,7 @@ def find(
                 continue
         elif _is_known(belief, found, place, radius_m):
             continue
-        if not is_in_earshot(ranges[:count], place, height_m + 2.0 * sigma_m):
+        if not is_in_earshot(ranges[:count], place, highest_m(belief, height_m, sigma_m)):
             continue
         is_sharp = radius_m < LOST_M and not fix.fits_afar(
             ranges, count, place, radius_m, height_m, sigma_m
@@ -85,7 +86,7 @@ def _fits_elsewhere(
         is_new = True
         for flight in belief.flights[:found]:
             is_new &= distance_m(flights.place(flight), place) > 2.0 * flights.sigma(flight, EAST)
-        if is_new and is_in_earshot(ranges[:3], place, height_m + 2.0 * sigma_m):
+        if is_new and is_in_earshot(ranges[:3], place, highest_m(belief, height_m, sigma_m)):
             fits |= rg.fits(sums, _NEAR_M * _NEAR_M)
     return fits
 

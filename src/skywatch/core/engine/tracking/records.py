@@ -99,6 +99,7 @@ class Belief(Row):
     has_given_altitude: bool
     has_false_altitude: bool
     has_suspect_altitude: bool  # a false one would have explained its arrival times
+    is_spoofed: bool  # so any altitude of its may be false
     has_spare_range: bool  # its last frame had, so an altitude can be checked
     knows_side: bool  # other evidence has ruled out its mirror image
     refusals: Float64  # a fading count of the frames that did not fit

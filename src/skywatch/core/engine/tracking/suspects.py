@@ -4,8 +4,10 @@ import math
 
 from skywatch.base.geo import distance_m, to_lat_lon, to_point
 from skywatch.base.jit import inner
+from skywatch.base.rows import Rows
+from skywatch.core.engine.judging.kinematics import is_level
 from skywatch.core.engine.judging.reasons import is_of_height
-from skywatch.core.engine.judging.records import Aircraft, Sky
+from skywatch.core.engine.judging.records import Aircraft, Sky, Track
 from skywatch.core.engine.judging.timing import height
 from skywatch.core.engine.outcome import VerdictRow
 from skywatch.core.engine.sequencing.records import NONE
@@ -24,6 +26,8 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, slot: int, sky: Sky, tick: Tic
     if not pursuit.has_open_messages:
         pursuit.has_open_messages = True
         _gather_open_messages(pursuit, aircraft, sky, tick)
+    if not pursuit.belief.has_false_altitude and _has_altitude_leapt(sky.tracks[slot]):
+        altitude.refute(pursuit.belief)
     is_suspected = is_of_height(aircraft.incident.reason)
     for track in sky.tracks[slot]:
         is_suspected |= height.is_suspected(track, verdict.time)
@@ -43,6 +47,14 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, slot: int, sky: Sky, tick: Tic
     if distance_m(judged, to_point(lat, lon, 0.0)) > 2.0 * (judged_m + radius_m):
         return
     verdict.true_lat, verdict.true_lon, verdict.true_radius_km = lat, lon, 1e-3 * radius_m
+
+
+@inner
+def _has_altitude_leapt(tracks: Rows[Track]) -> bool:
+    """With the position, and so before the first frame that its pursuit is given."""
+    newer = int(tracks[1].began > tracks[0].began)
+    new, old = tracks[newer], tracks[1 - newer]
+    return new.leap_m > 0 and not is_level(new.alt_m - old.alt_m, new.motion.time - old.motion.time)
 
 
 @inner

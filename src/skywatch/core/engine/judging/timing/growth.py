@@ -50,6 +50,7 @@ _VAGUER = 9.0  # in variance, for a hearer to lose its seat while it still hears
 _SURVEYED_SITE_M, _LISTED_SITE_M, _SITE_SIGMAS = 500.0, 3000.0, 5.0  # how far out each may be
 _LEAST_GROWTH_M, _GROWN_SHARE = 100.0, 0.2
 _GROWN_SIGMAS, _SECONDED_SIGMAS = 3.0, 2.0
+_QUARREL_SIGMAS = 3.0
 
 
 @inner
@@ -58,6 +59,7 @@ def follow(
     ranges: Rows[Range],
     time: float,
     speed: tuple[float, float],
+    disc: honest.Disc,
     least_m: float,
     allowed_m: float,
 ) -> None:
@@ -83,6 +85,7 @@ def follow(
                 gap_m = float(a.residual_m) - float(b.residual_m)
                 pair = _pair(growth, one, two)
                 pairs.follow(pair, time_s, gap_m, noise_m2, sight2, excused_m_s)
+                pairs.note_quarrel(pair, _rule_out(a, b, gap_m, disc))
                 if abs(pair.sum_m) > _LEAST_GROWTH_M and _is_dragged(pair, a, b, least_m):
                     growth.parted = time
 
@@ -116,6 +119,34 @@ def witnesses(growth: Growth, time: float) -> tuple[int, int]:
                 if pairs.grown_m(pair, 0.0) > _SECONDED_SIGMAS * noise_m:
                     seeing |= 1 << _SEATS * one + two
     return _count(timing), _fewest_in_all(seeing)
+
+
+@inner
+def is_beyond_three(growth: Growth, since: float) -> bool:
+    """Whether some pair has contradicted the claim since then, whichever three are left out.
+
+    In thin coverage no one message has the five hearers that this takes.
+    """
+    links = 0
+    for one in range(_SEATS):
+        for two in range(one):
+            pair = _pair(growth, one, two)
+            if pairs.is_quarrelling(pair) and growth.since + pair.time_s > since:
+                links |= 1 << _SEATS * one + two
+    beyond = links != 0
+    for place in range(_SEATS):
+        beyond = beyond and _fewest_in_all(links & ~_links_of(place)) > 2
+    return beyond
+
+
+@inner
+def _rule_out(a: Seat, b: Seat, gap_m: float, disc: honest.Disc) -> bool:
+    """Whether no place in the disc would give these two that gap."""
+    east, north, sight2 = _sight(a, b)
+    beyond_m = abs(gap_m - east * disc[0] - north * disc[1]) - disc[2] * math.sqrt(sight2)
+    tilt_m = float(a.tilt_m) - float(b.tilt_m)
+    unsure_m2 = tilt_m * tilt_m + a.noise_m2 + b.noise_m2 + a.lasting_m2 + b.lasting_m2
+    return beyond_m > _QUARREL_SIGMAS * math.sqrt(unsure_m2)
 
 
 @inner
@@ -221,7 +252,8 @@ def _new_seat(growth: Growth, entry: Range, time_s: float) -> int:
         growth.seats[spare].receiver = entry.receiver + 1
         for other in range(_SEATS):
             if other != spare:
-                _pair(growth, spare, other).messages = 0
+                pair = _pair(growth, spare, other)
+                pair.messages = pair.quarrels = 0
     return spare
 
 

@@ -14,7 +14,9 @@ from typing import TYPE_CHECKING, Annotated
 from skywatch.base.jit import inner
 from skywatch.base.rows import Float32, Float64, Row, Rows, dtype_of
 from skywatch.core.engine.judging.timing import ranges as rg
+from skywatch.core.engine.judging.timing.honest import is_barometric
 from skywatch.core.engine.judging.timing.ranges import Range
+from skywatch.core.engine.sequencing.position import cpr
 
 if TYPE_CHECKING:  # its records contain those of this folder
     from skywatch.core.engine.judging.records import Track
@@ -26,7 +28,8 @@ class Altitude(Row):
     claimed: Float64  # when `alt_m` was
     stepped: Float64  # when it last changed faster than an aircraft can; 0 once confirmed
     alt_m: Float32
-    before_step_m: Float32
+    before_step_m: Float32  # and moved by each climb since
+    is_barometric: bool
 
 
 ALTITUDE = dtype_of(Altitude)
@@ -65,19 +68,32 @@ _STEP_TELLS_S = 120.0
 
 
 @inner
-def note_claim(track: Track, alt_m: float, time: float) -> None:
-    altitude = track.altitude
+def note_claim(track: Track, body: int, time: float) -> None:
+    """A GNSS height, whose scale is disputed, is followed only if the track gives no other."""
+    altitude, alt_m, barometric = track.altitude, cpr.altitude_m(body), is_barometric(body)
+    if math.isnan(alt_m) or (altitude.is_barometric and not barometric):
+        return
+    if barometric and not altitude.is_barometric:
+        altitude.is_barometric, altitude.alt_m, altitude.stepped = True, alt_m, 0.0
     most_m = _STEP_M + _CLIMB_M_S * (time - altitude.claimed)
     if abs(alt_m - altitude.alt_m) > most_m:
-        undone = has_stepped(track, time) and abs(alt_m - altitude.before_step_m) < most_m
+        undone = is_unproven(track) and abs(alt_m - altitude.before_step_m) < most_m
         altitude.stepped, altitude.before_step_m = 0.0 if undone else time, altitude.alt_m
         track.height.time = 0.0  # which fades the sums to nothing
+    else:
+        altitude.before_step_m += alt_m - altitude.alt_m
     altitude.alt_m, altitude.claimed = alt_m, time
 
 
 @inner
+def is_unproven(track: Track) -> bool:
+    """Whether the altitude made an impossible step, which was neither undone nor confirmed."""
+    return track.altitude.stepped > 0.0
+
+
+@inner
 def has_stepped(track: Track, time: float) -> bool:
-    """Whether the altitude has lately made an impossible step, and has not been confirmed since."""
+    """Whether that was so lately as to be a witness against it."""
     return time - track.altitude.stepped < _STEP_TELLS_S
 
 

@@ -19,7 +19,8 @@ only of their clocks.
 If four or more ranges all meet at another place, those that also fit the claim are only blind to
 the error. Otherwise no gross misfit convicts while most of the receivers agree with the claim. If a
 small crowd's ranges meet nowhere, some are wrong, and those may be the very ones that accuse. Their
-case is then unconfirmed, and is none at all if it began suddenly.
+case is then unconfirmed, and is none at all if it began suddenly, or if it needs two of the others
+to be lying.
 """
 
 import math
@@ -48,6 +49,7 @@ class Misfit(Row):
     accord: Int8  # its messages whose ranges all met at one place, less those that did not
     unfeigned: Int8  # accusers beyond three in each message, less the messages that do not meet
     sudden: bool
+    split: bool  # any place would need two of its ranges to be wrong
 
 
 class Grounds(IntEnum):
@@ -168,6 +170,7 @@ def shorten(run: Misfit, ranges: Rows[Range], step_s: float, telling: bool) -> N
 def end(run: Misfit) -> None:
     run.since, run.lasted_s, run.messages, run.wide, run.sudden = 0.0, 0.0, 0, 0, False
     run.astray = run.accord = run.unfeigned = 0
+    run.split = False
 
 
 @inner
@@ -183,6 +186,7 @@ def note_accord(run: Misfit, agreeing: int, count: int) -> None:
     if count > _ALWAYS_MEET:
         change = 1 if agreeing == count else -_ASTRAY
         run.accord = min(max(run.accord + change, _LEAST_ACCORD), _ASTRAY)
+        run.split = not agreeing and (run.split or count > _ALWAYS_MEET + 1)
 
 
 @inner
@@ -192,6 +196,11 @@ def note_accusers(run: Misfit, count: int, accusers: int, meeting: int) -> None:
         spare = accusers - (count - meeting) - _ALWAYS_MEET
         change = spare if spare > 0 else -int(meeting < count)
         run.unfeigned = min(max(run.unfeigned + change, 0), _UNFEIGNED)
+
+
+@inner
+def note_unfeigned(run: Misfit) -> None:
+    run.unfeigned = _UNFEIGNED
 
 
 @inner

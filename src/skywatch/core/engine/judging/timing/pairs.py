@@ -22,6 +22,7 @@ class Pair(Row):
     step_m: Float32  # the largest of them
     messages: Int16  # up to `_KNOWN`
     strays: Int16  # the latest messages, that did not follow on
+    quarrels: Int16  # and those whose gap no honest claim would give, up to `_KNOWN`
 
 
 _KNOWN = 3  # messages, since any two fit a line
@@ -67,6 +68,17 @@ def predict(pair: Pair, time_s: float, sight2: float) -> tuple[float, float]:
 @inner
 def is_known(pair: Pair) -> bool:
     return pair.messages == _KNOWN
+
+
+@inner
+def note_quarrel(pair: Pair, quarrels: bool) -> None:
+    pair.quarrels = min(pair.quarrels + 1, _KNOWN) * quarrels
+
+
+@inner
+def is_quarrelling(pair: Pair) -> bool:
+    """Whether the claim is false, or else one of the two clocks is lastingly wrong."""
+    return pair.quarrels == _KNOWN
 
 
 @inner

@@ -115,8 +115,10 @@ def weigh(
     near = window.with_blindness(track.window, honest.near_claim(track, place))
     # With those who dissent, since the first to see a drag-off is often alone in it.
     speed = honest.level_velocity(track, place)
-    growth.follow(track.growth, ranges[:timed], time, speed, near[2], track.allowed_m)
+    growth.follow(track.growth, ranges[:timed], time, speed, disc, near[2], track.allowed_m)
     track.growing = growth.is_parting(track.growth, time)
+    if _awaits_confirming(track) and growth.is_beyond_three(track.growth, track.misfit.since):
+        misfit.note_unfeigned(track.misfit)
     dragged = _dragged(track, near, time, grounds) if not shared else Reason.NONE.value
     together = _assess(track, disc, near, time)
     if not contradicts:
@@ -127,7 +129,7 @@ def weigh(
         misfit.extend(track.misfit, time, step_s, gap_m, wide_m > 0.0)
         if gap_m > misfit.GROSS_M:
             window.back(track.window, ranges, dissent.backers(ranges, count, disc[2]))
-    in_question = contradicts and not misfit.is_unfeigned(track.misfit)
+    in_question = contradicts and _awaits_confirming(track)
     accusers = dissent.accusers(ranges[:count], disc) if in_question else 0
     if not contradicts or max(together, track.timing_against) < 1.0:
         if in_question:
@@ -163,6 +165,11 @@ def weigh(
         return Reason.DOUBTED_SITE.value
     unfeigned = misfit.is_unfeigned(track.misfit) and not divided
     return Reason.TIMING.value if unfeigned else Reason.DIVIDED_CLOCKS.value
+
+
+@inner
+def _awaits_confirming(track: Track) -> bool:
+    return track.misfit.since > 0.0 and not misfit.is_unfeigned(track.misfit)
 
 
 @inner
@@ -237,6 +244,8 @@ def _convicts(
     if run.peak_m < _LEAST_GAP_M or run.astray:
         return False
     backers, others = window.sides(track.window)
+    if run.split and backers >= 2 and others <= _FORGERS:
+        return False
     placed = located or run.accord >= _IN_ACCORD
     contested = backers > 0 and misfit.is_gross(run) and (run.sudden or not placed)
     if not misfit.has_lasted(run, grounds, shared or contested):

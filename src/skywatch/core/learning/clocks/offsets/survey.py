@@ -40,6 +40,7 @@ class _District:
     failures: int = 0
     starved: bool = False
     first_tried: float = np.inf
+    undecided: bool = False  # its last survey neither bore out its claims nor found their offset
     cleared: bool = False  # its claims were once found true, so its clocks were learned rightly
     offset_until: float = -np.inf
     finding: _Finding | None = None  # the offset that its clocks were learned under
@@ -88,7 +89,8 @@ class Surveyor:
         for district in self._chosen(tracks, now):
             self._survey(district, window, tracks, now)
         for district in self._districts:
-            if district.starved and not district.cleared and district.first_tried > now:
+            untried = district.starved and not district.cleared and district.first_tried > now
+            if untried or (district.undecided and now < district.first_tried + _PATIENCE_S):
                 tracks["due"][district.receivers] = now + _HELD_S  # it still awaits its turn
             shifted = district.offset_until > now
             if shifted or (district.starved and district.surveyed > now - corrections.LASTS_S):
@@ -131,7 +133,7 @@ class Surveyor:
         members = members[:: 1 + len(members) // _MOST_MEMBERS]
         traffic = observed(window, tracks, members, now)
         district.surveyed, district.first_tried = now, min(district.first_tried, now)
-        enough, found = fit.is_enough(traffic), None
+        enough, found, district.undecided = fit.is_enough(traffic), None, False
         if enough and fit.is_misscaled(traffic):
             district.due = now + _FOLLOW_EVERY_S
             forget_lines(tracks, district.receivers, now + _ROUTINE_EVERY_S)
@@ -149,8 +151,7 @@ class Surveyor:
             district.offset_until = now + corrections.LASTS_S
             district.failures, district.due = 0, now + _FOLLOW_EVERY_S
         elif now < district.first_tried + _PATIENCE_S and not district.cleared:
-            if not fit.is_honest_but_for_suspects(traffic):  # which teach nothing
-                tracks["due"][district.receivers] = now + _HELD_S
+            district.undecided = not fit.is_honest_but_for_suspects(traffic)  # they teach nothing
         else:
             district.failures += 1
             district.due = now + min(1.5 ** min(district.failures, 20), _LONGEST_WAIT_S)
