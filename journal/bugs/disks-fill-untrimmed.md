@@ -24,3 +24,4 @@ With no retention, which is the default, a healthy cluster fills its disks too. 
 **Tests.** `test_the_logs_stay_bounded_with_one_archiver_left` in tests/history/archive/test_faults.py is
 expected to fail. `test_it_carries_on_with_one_archiver_dead_and_trims_nothing_with_two` shows what it buys:
 trimming resumes within 40 s of a second archiver's return, and the lone one's disk can then be lost with nothing missing.
+`test_untrimmed_logs_lose_nothing_whatever_becomes_of_a_lone_archiver` stages the two worlds: the lone disk lasts, or is lost just before the others return. Nothing is missing in either.

@@ -17,6 +17,6 @@ all the time. The logs are read by a process of their own, because decoding them
 supervisor.
 
 **What is left.** If two clocks of three are wrong, cluster time is still wrong. If it is ahead, it comes back by 86
-s a day. Stepping back would put the logs out of order, which every search by time relies on. Refusing a large leap would keep a cluster down after each long stop, which looks the same. Neither was built.
+s a day. Stepping back would put the logs out of order, which every search by time relies on. Refusing a large leap would keep a cluster down after each long stop, which looks the same. Neither was built. The harm that could not be undone was to the archive, and the [retention now doubts such a leap](fast-clock-thins-archive.md).
 
 **Test.** tests/cluster/test_clock.py. Its last test is expected to fail.

@@ -15,7 +15,7 @@ import pytest
 from msgspec.structs import asdict
 
 from skywatch.cluster.config import NodeSpec, Role
-from skywatch.cluster.registry import Change, Settings
+from skywatch.cluster.registry import Author, Change, Settings
 from skywatch.core.engine.tables import track_table
 from skywatch.core.intake.frames import frame_bytes
 from skywatch.formats.alerts import AreaEvent, Notice
@@ -345,7 +345,8 @@ def test_only_a_retention_deletes_and_it_keeps_what_replays_an_incident(run):
         rig.skipped_s = 3 * 86_400
         await asyncio.sleep(70)
         await rig.assert_nothing_is_lost(rig.history())
-        rig.registry.apply(Change(settings=Settings(retention_days=2)))
+        author = Author(rig.now(), "somebody")
+        rig.registry.apply(Change(settings=Settings(retention_days=2), author=author))
         rig.empty_the_disk("a")  # which is read first below, and refills while the others thin
         await asyncio.sleep(60)
 

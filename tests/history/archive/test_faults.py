@@ -298,3 +298,23 @@ def test_the_logs_stay_bounded_with_one_archiver_left(run):
         assert await untrimmed_s(rig) < 150
 
     run(story)
+
+
+@pytest.mark.parametrize("its_disk_is_lost", [False, True])
+def test_untrimmed_logs_lose_nothing_whatever_becomes_of_a_lone_archiver(run, its_disk_is_lost):
+    """The two worlds are the same for as long as it is alone."""
+
+    async def story(rig):
+        await asyncio.sleep(70)
+        for machine in "ac":
+            rig.archivers[machine].kill()
+        await asyncio.sleep(350)
+        if its_disk_is_lost:
+            rig.empty_the_disk("b")
+        for machine in "ac":
+            rig.archivers[machine].revive()
+        await asyncio.sleep(200)
+        assert await untrimmed_s(rig) < 150
+        await rig.assert_nothing_is_lost(rig.history())
+
+    run(story)

@@ -136,17 +136,34 @@ async def leap(rig, days):
     return any(rig.thinned("a"))
 
 
-@pytest.mark.parametrize(
-    "days",
-    [365, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="fast-clock-thins-archive"))],
-)
+async def run_for(rig, days):
+    for _ in range(round(24 * days)):
+        await leap(rig, 1 / 24)
+    return any(rig.thinned("a"))
+
+
+@pytest.mark.parametrize("days", [365, 3])
 def test_clocks_that_are_far_ahead_thin_nothing(run, days):
     async def story(rig):
         rig.registry.apply(Change(settings=Settings(retention_days=2)))
         await asyncio.sleep(220)
         assert not await leap(rig, days)
-        assert not await leap(rig, 1.5)
-        assert await leap(rig, 1.5)  # as the days that followed count
+        rig.hearing = False
+        assert not await run_for(rig, 1.75)
+        assert await run_for(rig, 0.5)  # as the days that followed count
+
+    run(story)
+
+
+@pytest.mark.parametrize(
+    "days",
+    [365, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="fast-clock-thins-archive"))],
+)
+def test_nor_do_they_with_a_retention_of_one_day(run, days):
+    async def story(rig):
+        rig.registry.apply(Change(settings=Settings(retention_days=1)))
+        await asyncio.sleep(220)
+        assert not await leap(rig, days)
 
     run(story)
 

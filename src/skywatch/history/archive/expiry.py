@@ -1,4 +1,7 @@
-"""When a segment is past the retention."""
+"""When a segment is past the retention.
+
+A stop cannot be told from a start with clocks that are ahead, so it ages nothing.
+"""
 
 from typing import Final
 
@@ -7,38 +10,52 @@ from skywatch.history.archive.backlog import Backlog
 from skywatch.history.archive.catalogue import Catalogue, Segment
 
 _DAY_S: Final = 86_400.0
-LONGEST_STOP_S: Final = 7 * _DAY_S
-"""A longer one ages nothing, as it cannot be told from a start with clocks that are far ahead."""
+SHORTEST_STOP_S: Final = 2 * 3600.0
+"""That the catalogue shows. A cluster that runs lists a segment every hour."""
+LONGEST_COUNTED_S: Final = 7 * _DAY_S
+"""A retention of one day asks to keep the least, and counts stops up to this long."""
 
 
-async def expired_by(
-    node: Node, catalogue: Catalogue, backlog: Backlog, number: int
-) -> Segment | None:
-    """The anchor from which all verdicts within the retention replay, without this segment."""
-    if (days := node.registry.settings.retention_days) is None:
-        return None
-    segment, since = await catalogue.get(number), (now := node.now()) - days * _DAY_S
-    if segment.time >= since:
-        return None
-    anchor = await catalogue.first_independent_of(segment, backlog.archived)
-    if not anchor or anchor.time >= since:
-        return None
-    stopped_s = await _long_stops_s(catalogue, anchor, now, node.registry.retention_set)
-    return anchor if anchor.time + stopped_s < since else None
+class Expiry:
+    def __init__(self, node: Node, catalogue: Catalogue, backlog: Backlog) -> None:
+        self._node, self._catalogue, self._backlog = node, catalogue, backlog
+        self._stops: list[tuple[float, float]] = []  # when each began and ended
+        self._searched = 1  # the segment up to which they are known
 
+    async def anchor_after(self, number: int) -> Segment | None:
+        """The one from which all verdicts within the retention replay, without this segment."""
+        if (days := self._node.registry.settings.retention_days) is None:
+            return None
+        segment, since = (
+            await self._catalogue.get(number),
+            (now := self._node.now()) - days * _DAY_S,
+        )
+        if segment.time >= since:
+            return None
+        anchor = await self._catalogue.first_independent_of(segment, self._backlog.archived)
+        if not anchor or anchor.time >= since:
+            return None
+        doubted_s = await self._doubted_s(anchor.time, now, days)
+        return anchor if anchor.time + doubted_s < since else None
 
-async def _long_stops_s(catalogue: Catalogue, first: Segment, now: float, vouched: float) -> float:
-    """A cluster that runs lists a segment every hour. Time before `vouched` is not doubted."""
+    async def _doubted_s(self, since: float, now: float, days: float) -> float:
+        """Whoever set the retention vouched for the time before that."""
+        since = max(since, self._node.registry.retention_set)
+        counted_s = LONGEST_COUNTED_S if days <= 1 else SHORTEST_STOP_S
+        stops_s = (end - max(start, since) for start, end in await self._stops_until(now))
+        unseen_s = min(max(now - since, 0.0), SHORTEST_STOP_S)
+        return unseen_s + sum(each for each in stops_s if each > counted_s)
 
-    def gap_s(start: float, end: float) -> float:
-        seconds = end - max(start, vouched)
-        return seconds if seconds > LONGEST_STOP_S else 0.0
+    async def _stops_until(self, now: float) -> list[tuple[float, float]]:
+        last = await self._catalogue.get(max(await self._catalogue.count(), self._searched))
+        self._stops += await self._stops_between(await self._catalogue.get(self._searched), last)
+        self._searched = last.number
+        return [*self._stops, (last.time, now)]
 
-    async def between(a: Segment, b: Segment) -> float:
-        if b.number - a.number <= 1 or not gap_s(a.time, b.time):
-            return gap_s(a.time, b.time)
-        middle = await catalogue.get((a.number + b.number) // 2)
-        return await between(a, middle) + await between(middle, b)
-
-    newest = await catalogue.get(max(await catalogue.count(), first.number))
-    return await between(first, newest) + gap_s(newest.time, now)
+    async def _stops_between(self, first: Segment, last: Segment) -> list[tuple[float, float]]:
+        if last.time - first.time <= SHORTEST_STOP_S:
+            return []
+        if last.number == first.number + 1:
+            return [(first.time, last.time)]
+        middle = await self._catalogue.get((first.number + last.number) // 2)
+        return await self._stops_between(first, middle) + await self._stops_between(middle, last)

@@ -11,7 +11,7 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change
 from skywatch.history.archive.backlog import Backlog
 from skywatch.history.archive.catalogue import Catalogue, Segment
-from skywatch.history.archive.expiry import expired_by
+from skywatch.history.archive.expiry import Expiry
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.placement import holders
 from skywatch.history.archive.ration import Ration
@@ -235,12 +235,10 @@ class Mirror:
             await asyncio.sleep(SCRUB_PAUSE_S)
 
     async def _expire(self) -> None:
-        number = 1
+        number, expiry = 1, Expiry(self._node, self._catalogue, self._backlog)
         while True:
             number = min(number, self._surveyed + 1)  # a new layout may bring thick copies
-            while self._is_settled(number) and (
-                anchor := await expired_by(self._node, self._catalogue, self._backlog, number)
-            ):
+            while self._is_settled(number) and (anchor := await expiry.anchor_after(number)):
                 try:
                     if self._belongs_here(number):
                         await self._thin(await self._catalogue.get(number), anchor)

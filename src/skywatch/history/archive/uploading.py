@@ -19,7 +19,7 @@ from skywatch.cluster.registry import Change, ObjectStore
 from skywatch.history.archive.backlog import Backlog
 from skywatch.history.archive.bucket import Bucket, address_of, in_thread
 from skywatch.history.archive.catalogue import Catalogue, Segment
-from skywatch.history.archive.expiry import expired_by
+from skywatch.history.archive.expiry import Expiry
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.manifest import Manifest
 from skywatch.history.archive.s3 import StoreError
@@ -168,10 +168,11 @@ class Uploader:
                     await self._backlog.news()
 
     async def _thin(self) -> None:
+        expiry = Expiry(self._node, self._catalogue, self._backlog)
         while True:
             number, anchor = self._progress.thinned + 1, None
             if number <= self._progress.stored:
-                anchor = await expired_by(self._node, self._catalogue, self._backlog, number)
+                anchor = await expiry.anchor_after(number)
             if anchor:
                 await self._thin_one(await self._catalogue.get(number), anchor)
                 self._progress.thinned = number
