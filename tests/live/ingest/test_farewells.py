@@ -81,6 +81,20 @@ async def test_a_pair_is_parted_only_once_neither_is_stalled(nodes, stalled, mon
             writer.close()
 
 
+async def test_two_nodes_that_begin_to_refuse_together_leave_a_feeder_a_connection(monkeypatch):
+    async with Rig(nodes=2) as rig:
+        links = [await rig.connect("r0", index) for index in range(2)]
+        for serial in range(90):
+            if serial == 40:
+                monkeypatch.setattr(ingest._Ingest, "_should_refuse", lambda *_: True)
+            for _, writer in links:
+                writer.write(messages([serial]))
+            await asyncio.sleep(0.1)
+        assert not all(reader.at_eof() for reader, _ in links)
+        for _, writer in links:
+            writer.close()
+
+
 async def test_a_node_that_is_cut_off_and_full_sends_its_feeders_on(monkeypatch):
     async with Rig() as rig:
         reader, _writer = await rig.connect("r0")

@@ -35,7 +35,7 @@ class Network:
             ]
             self.moves.append([])
             for index, peers in enumerate(self._peers):
-                peers.hear(reports)
+                peers.hear(reports, len(self.moves))
                 for each in peers.to_send_on(
                     own[index], sending[index], slow=index in slow, spooling=self._spooling
                 ):
@@ -153,7 +153,7 @@ def test_a_crowd_that_comes_to_both_nodes_at_once_is_not_sent_from_both():
     network.places += [[row, node] for node in (0, 1) for row in range(300)]
     own = [(row, row) for row in range(300)]
     for peers in network._peers:
-        peers.hear([])  # the other's last report is from before they came
+        peers.hear([], len(network.moves))  # the other's last report is from before they came
         assert peers.to_send_on(own, np.arange(300), slow=False, spooling=range(300)) == []
     assert network.run(10) == [300, 300]
 
@@ -222,7 +222,7 @@ def test_a_new_pair_on_one_machine_is_waited_for_until_it_parts_or_raises_the_al
 def test_a_dead_connection_beside_a_live_one_is_not_waited_for():
     peers = Peers(0, "a")
     for second in range(120):
-        peers.hear([Report(1, True, 0, as_bits(np.zeros(0, int)), None, None, domain="b")])
+        peers.hear([Report(1, True, 0, as_bits(np.zeros(0, int)), None, None, domain="b")], 1.0)
         peers.to_send_on([(7, "dead"), (7, "live")][second < 100 :], np.array([7]), slow=False)
         assert not peers.is_parting
 
@@ -243,7 +243,19 @@ def test_a_connection_that_has_just_come_from_the_next_node_does_not_yet_stand_i
     node, sent_on = Peers(1, "x"), []
     for second in range(30):
         has_moved = second >= 20
-        node.hear([said(0, "x", [] if has_moved else [7]), said(2, "y", [])])
+        node.hear([said(0, "x", [] if has_moved else [7]), said(2, "y", [])], 1.0)
         connections = [(7, "old"), (7, "new")][: 1 + has_moved]
         sent_on += [second] * len(node.to_send_on(connections, np.array([7]), slow=False))
     assert sent_on == [23]
+
+
+@pytest.mark.parametrize(
+    ("made", "own", "is_covered"), [(99.5, 90.0, True), (95.0, 90.0, False), (99.5, 99.0, False)]
+)
+def test_a_report_covers_a_receiver_only_if_fresh_and_made_after_our_own_ran_out(
+    made, own, is_covered
+):
+    peers, rows = Peers(0, "a"), np.array([7])
+    peers.said_well_at = own
+    peers.hear([Report(1, True, 1, as_bits(rows), None, None, domain="b", time=made)], 100.0)
+    assert peers.are_covered(rows, 100.0).tolist() == [is_covered]

@@ -49,7 +49,9 @@ class Gossip:
 
     def exchange(self, heard: list[Report], now: float, health: Health) -> Report:
         """Act on the reports since the last call, this node's own among them, and make the next."""
-        self.peers.hear(heard)
+        self.peers.hear(heard, now)
+        if health.is_well:
+            self.peers.said_well_at = now
         feeds, receivers = self._cutter.feeds.all_open()
         for report in heard:
             self._compare(report, feeds, receivers, now)
@@ -80,6 +82,7 @@ class Gossip:
             health.is_well,
             health.steady_ticks,
             hearing,
+            now,
         )
 
     def sending_at(self, time: float) -> dict[Connection, bool]:
@@ -97,7 +100,7 @@ class Gossip:
     def covered(self, now: float) -> list[Connection]:
         """The plain connections that owe no backlog, and whose receivers feed a well node too."""
         roll = self._feeders.roll
-        covered = compress(roll.staying, self.peers.are_covered(roll.receivers))
+        covered = compress(roll.staying, self.peers.are_covered(roll.receivers, now))
         return self._live([each for _, each in covered if each.is_plain], now)
 
     def _live(self, connections: list[Connection], now: float) -> list[Connection]:

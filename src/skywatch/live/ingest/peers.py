@@ -5,11 +5,13 @@ node with more than its share therefore sends on those that lose nothing by it. 
 the reports that this node has made, so its own freeze blames nobody.
 """
 
+import math
 from collections.abc import Container, Iterable, Sequence
 from typing import Final, TypeVar
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
@@ -24,6 +26,8 @@ MOST_FEEDERS: Final = 4500
 since its feeder is down to one while it dials again. An only one would drop what it hears."""
 SETTLED_REPORTS: Final = 4
 """With the same nodes taking feeders, before any is moved to even them out."""
+WORD_S: Final = 2.0
+"""Another node may close a receiver's other connection for this long after a report that has it."""
 
 _FORMAT = "ingest-report/2"
 _GONE_REPORTS = 3
@@ -46,6 +50,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     is_well: bool = False  # it takes feeders and keeps up, though it may not want a share yet
     steady_ticks: int = 2**31  # it has run and kept up for this long; an older node does not say
     hearing: Array | None = None  # a bit for each that sent live ADS-B since the last report
+    time: float | None = None  # at which it was made; an older node does not say
 
 
 def encode_report(report: Report) -> bytes:
@@ -60,6 +65,15 @@ def as_bits(receivers: Array) -> Array:
     return np.packbits(np.bincount(receivers) > 0)
 
 
+def _nodes_fed_by(receivers: Array, reports: Iterable[Report]) -> Array:
+    nodes = np.full(len(receivers), -1)
+    for report in reports:
+        if len(report.connected):
+            bits = np.unpackbits(report.connected, count=int(receivers.max(initial=0)) + 1)
+            nodes[bits[receivers] > 0] = report.ingest
+    return nodes
+
+
 class Peers:
     def __init__(self, ingest: int, domain: str = "") -> None:
         self._ingest = ingest
@@ -72,10 +86,13 @@ class Peers:
         self.pairs = Pairs()
         self._paired: set[tuple[int, object]] = set()  # connections with another to this machine
         self._even = 0  # the last report at which this node had no more than its share
+        self._now = 0.0
+        self.said_well_at = -math.inf
 
-    def hear(self, reports: Iterable[Report]) -> None:
+    def hear(self, reports: Iterable[Report], now: float) -> None:
         """Take what has been said since this node's last report."""
-        self._count += 1
+        self._count, self._now = self._count + 1, now
+        reports = (replace(each, time=each.time or now) for each in reports)
         self._heard |= {each.ingest: (self._count, each) for each in reports}
         self._heard = {
             ingest: (count, report)
@@ -108,18 +125,17 @@ class Peers:
         """Whether this machine's failure would cut off receivers that will soon feed two."""
         return self.pairs.parting if self._refuges & self._feeders.keys() else self.pairs.exposed
 
-    def elsewhere(self, receivers: Array, *, here: bool = False, since: int = 0) -> Array:
+    def elsewhere(self, receivers: Array, *, here: bool = False) -> Array:
         """For each receiver, a node that it feeds on another machine or else `here`, or -1."""
-        nodes = np.full(len(receivers), -1)
-        for report in self._reports(here=here, since=since):
-            if len(report.connected):
-                bits = np.unpackbits(report.connected, count=int(receivers.max(initial=0)) + 1)
-                nodes[bits[receivers] > 0] = report.ingest
-        return nodes
+        return _nodes_fed_by(receivers, self._reports(here=here))
 
-    def are_covered(self, receivers: Array) -> Array:
-        """Whether each is sending to a node on another machine, that has just said it is well."""
-        return np.isin(self.elsewhere(receivers, since=self._count), [*self._refuges])
+    def are_covered(self, receivers: Array, now: float) -> Array:
+        """Whether each is sending to a node on another machine, that has just said it is well.
+
+        It must have said so after this node's own word ran out, or each might rely on the other.
+        """
+        since = max(now - WORD_S, self.said_well_at + WORD_S)
+        return _nodes_fed_by(receivers, self._of_refuges(since)) >= 0
 
     def to_send_on(
         self,
@@ -172,18 +188,26 @@ class Peers:
             return {}
         newest = dict(connections)
         rows = np.array([*newest], np.int64)
-        beside = self.elsewhere(rows, here=True, since=self._count) > self._ingest
+        beside = _nodes_fed_by(rows, self._newest(self._now - WORD_S, here=True)) > self._ingest
         spare = {row: newest[row] for row in rows[beside].tolist()}
         spare |= {row: each for row, each in connections if newest[row] is not each}
         return {row: spare[row] for row in self.pairs.ask(np.array([*spare], np.int64)).tolist()}
 
-    def _reports(self, *, here: bool, since: int = 0) -> list[Report]:
+    def _reports(self, *, here: bool) -> list[Report]:
         """Of the other nodes of this failure domain, or of other ones."""
         return [
             report
-            for count, report in self._heard.values()
-            if count >= since and here == (bool(report.domain) and report.domain == self.domain)
+            for _, report in self._heard.values()
+            if here == (bool(report.domain) and report.domain == self.domain)
         ]
+
+    def _newest(self, since: float, *, here: bool) -> list[Report]:
+        """Those just heard that were made after a time, and did not wait out a pause or a queue."""
+        heard = (r for r in self._reports(here=here) if self._heard[r.ingest][0] == self._count)
+        return [report for report in heard if (report.time or 0.0) > since]
+
+    def _of_refuges(self, since: float) -> list[Report]:
+        return [each for each in self._newest(since, here=False) if each.ingest in self._refuges]
 
     def _attached(self, *, here: bool) -> Array:
         """Each receiver, once for each of those nodes that it has a connection to."""
@@ -199,6 +223,6 @@ class Peers:
         Only one of the two may move it, or both might at once.
         """
         rows = np.array([row for row in receivers if row not in self._asked], np.int64)
-        other = self.elsewhere(rows, since=self._count)
+        other = _nodes_fed_by(rows, self._of_refuges(self._now - WORD_S))
         ours = (other >= 0) & ((other > self._ingest) == (rows % 2 == 0))
         return rows[ours].tolist(), rows[self.pairs.are_single(rows)].tolist()
