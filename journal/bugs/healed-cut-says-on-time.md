@@ -29,10 +29,12 @@ It is now struck off only once it has two elsewhere. Until then it counts whenev
 
 On six machines, with healing after 10 s, `partial` now held through a cut and its return. After a loss of power it ended in 26 and 30 s.
 
-**Open.** `partial` still stays until the machine returns or is removed, if all gateways have restarted together, or if one of its receivers vanishes before it has left that machine. In the second case the two worlds are truly alike. Also:
+**Restarts.** Gateways forgot all this if they restarted together. Each now saves what it knows of lost machines, with the layout's version and a checksum, and believes it only under that same layout.
+
+**Open.** `partial` still stays until the machine returns or is removed, if no gateway ran from its silence to its healing, or if one of its receivers vanishes before it has left that machine. In the second case the two worlds are truly alike. Also:
 
 - A firewall that answers with resets makes a living machine seem dead. So does its restart, to a gateway that starts just then.
 - What a dead machine's disk holds is judged when it returns, and no status covers the wait. Nor does any cover a cut-off machine that has filled up and sent its feeders on, or a paused virtual machine's sockets.
 - An `export` meanwhile lacks what the machine holds, since that is not yet recorded. It names the lost machine, and exits 0. Failing would deny every export for as long as a machine is dead.
 
-**Tests.** tests/live/gateway/test_absentees.py, whose last is expected to fail, and `test_a_machine_that_could_be_healed_keeps_its_feeders_and_takes_no_more`.
+**Tests.** tests/live/gateway/test_absentees.py, where the vanished receiver is expected to fail, and `test_a_machine_that_could_be_healed_keeps_its_feeders_and_takes_no_more`.

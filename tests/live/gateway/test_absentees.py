@@ -8,12 +8,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from skywatch.cluster.config import Lost, Machine, NodeSpec, Role
+from skywatch.cluster.config import Config, Lost, Machine, NodeSpec, Role
 from skywatch.cluster.registry import Change
 from skywatch.live.gateway import absentees
 from skywatch.live.gateway.stranded import Stranded
 from skywatch.live.ingest import peers
-from tests.live.gateway.rig import Stream
+from tests.live.gateway.rig import Stream, until
 
 
 @pytest.fixture
@@ -123,7 +123,33 @@ def test_a_gateway_that_was_deaf_as_a_node_fell_silent_does_not_know_whom_it_had
 
 
 @pytest.mark.xfail(reason="healed-cut-says-on-time", strict=True, raises=AssertionError)
-def test_gateways_that_have_all_restarted_still_know_that_nobody_is_stranded():
+def test_a_receiver_that_lost_its_power_with_the_machine_is_not_waited_for():
+    """The reports are the same if both live on behind a cut."""
     stranded = Stranded()
-    stranded.hear(report(1, [1]), "b", 1.0)
+    stranded.hear(report(0, [1, 2]), "a", 1.0)
+    for second in range(1, 700):
+        stranded.hear(report(1, [1]), "b", second)
     assert not stranded.may_feed(0)
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "another layout", "damage"])
+async def test_gateways_that_have_all_restarted_still_know_that_nobody_is_stranded(
+    rig, door, monkeypatch, tmp_path, meanwhile
+):
+    monkeypatch.setattr(absentees, "_knock", lambda *_: absentees.Answer.NONE)
+    await lose(rig, door)
+    monkeypatch.setattr(absentees, "_SUBJECT", "unheard")  # by the gateway that keeps running
+    monkeypatch.setattr(Config, "data_dir", lambda *_: tmp_path)
+    before = absentees.Absentees(await rig._node("a"))
+    for second, ingest in enumerate([9, 0, 0, 0, 0, 0], 1):
+        before._stranded.hear(report(ingest, [1]), f"of {ingest}", second)
+    watching = rig.create_task(before.watch())
+    await until(lambda: (tmp_path / "stranded").exists() and not before.may_hold_input())
+    watching.cancel()
+    if meanwhile == "another layout":
+        await rig.edit(Change(layout=replace(rig.registry.layout, version=4)))
+    elif meanwhile == "damage":
+        (tmp_path / "stranded").write_bytes((tmp_path / "stranded").read_bytes()[:-1])
+    rig.create_task((after := absentees.Absentees(await rig._node("a"))).watch())
+    await asyncio.sleep(4)
+    await until(lambda: after.may_hold_input() == (meanwhile != "nothing"))

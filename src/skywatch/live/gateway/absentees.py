@@ -6,11 +6,15 @@ silent too, it is dead if they still are once its receivers have turned up elsew
 """
 
 import asyncio
+import contextlib
 import math
 import socket
 from enum import Enum, auto
+from pathlib import Path
 from typing import Final
+from zlib import crc32
 
+from skywatch.base.private import write_private
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Lost, Role
 from skywatch.cluster.node import Node
@@ -24,6 +28,7 @@ RETURN_S: Final = 5.0
 _LOOK_S = 0.2
 _TELL_S = 1.0
 _SUBJECT = "gateways.stranded.1"
+_FILE = "stranded"
 
 
 class Answer(Enum):
@@ -51,6 +56,8 @@ class Absentees:
     async def watch(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_receivers())
+            if folder := self._node.config.data_dir(self._node.spec):
+                tasks.create_task(self._remember(folder / _FILE))
             while True:
                 lost = self._node.newest_layout.lost
                 for name in self._inquests.keys() - lost.keys():
@@ -74,6 +81,28 @@ class Absentees:
                     stranded.learn(message.data)
                 if news := stranded.tell():
                     await bus.publish(_SUBJECT, news)
+
+    async def _remember(self, path: Path) -> None:
+        """For when all gateways restart together. Under any other layout the file proves nothing,
+        since the machine may have been back meanwhile."""
+        saved = None
+        await self._node.registry.confirm()
+        await asyncio.sleep(2 * _TELL_S)  # a gateway that kept running knows better
+        with contextlib.suppress(OSError):
+            saved = await asyncio.to_thread(path.read_bytes)
+            if saved == self._sealed(told := saved.partition(b"\n")[2]):
+                self._stranded.learn(told)
+        while True:
+            lent = self._node.newest_layout.lent_nodes
+            news = self._stranded.tell({node.index for node in lent if "feed" in node.ports})
+            if news and (sealed := self._sealed(news)) != saved:
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(write_private, path, sealed)
+                    saved = sealed
+            await asyncio.sleep(_TELL_S)
+
+    def _sealed(self, told: bytes) -> bytes:
+        return b"stranded/1 %d %x\n" % (self._node.newest_layout.version, crc32(told)) + told
 
     async def _prove_dead(self, lost: Lost) -> None:
         """One that comes back sends its feeders on too, some seconds before the layout has it."""

@@ -6,6 +6,7 @@ It uses no socket and no clock. Sets of receivers are integers, with a bit for e
 """
 
 import math
+from collections.abc import Container
 from typing import Final
 
 import msgspec
@@ -57,11 +58,12 @@ class Stranded:
             once, twice = self._elsewhere(roll)
             roll.staying &= ~(twice | (once & ~roll.twice))
 
-    def tell(self) -> bytes | None:
+    def tell(self, ingests: Container[int] | None = None) -> bytes | None:
         """What a gateway that has just started cannot know, if there is any."""
         told = [
             _Told(index, it.machine, [*map(hex, (it.sending, it.attached, it.twice, it.staying))])
             for index, it in self._silent().items()
+            if ingests is None or index in ingests
         ]
         return msgspec.msgpack.encode(told) if told else None
 
