@@ -823,3 +823,17 @@ Seed 55206 was lost to a mistake in the added schedule, and 55208 replaced it.
 
 **Not tried:** "no majority, no pretence", "old alerts come at once" and "cut-off nodes send feeders on"; floods, so "bounded memory" saw only rotations; peak load, worlds with no clocks, old or damaged disks, and power loss that drops unsynced writes;
 a change of engine, and so a stopping writer's stay for one. Starved standbys were up to 53 ticks behind, but nothing outside shows whether one was resting when it took over.
+
+## A spoof that only newly enrolled receivers heard
+
+One such spoof had no alert in an independent check, whose record is gone. We staged it three times. A data centre was cut off for 55 s, and six receivers were enrolled meanwhile and fed only it.
+They alone heard four spoofs: two jumps of 30 km, one of 600 km and a freeze, most of 12 to 20 s. Six known receivers beside them heard four more.
+
+| the new receivers | alerted, of their 4; of the others' 4 | the last alert, after the repair |
+| --- | --- | --- |
+| stayed | 4; 4 | 8 s |
+| hung up before the repair | 4; 4 | 10 s |
+| the same, and their machine was killed | 4; 4 | 10 s |
+
+So it did not repeat. Most of their alerts came 6 to 8 s after the backlog's first, as a second look's do, so [its limits](../docs/second-look.md#limits) apply.
+What they sent has the time at which a majority named them as its `server_time`, and the wait is in `lag_s`.

@@ -17,7 +17,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [false-altitude-is-clean](false-altitude-is-clean.md): A false altitude can be clean
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
-- [fast-clock-thins-archive](fast-clock-thins-archive.md): A start with clocks days ahead thins the archive that much early
+- [fast-clock-thins-archive](fast-clock-thins-archive.md): With a retention of one day, a start with clocks days ahead thins the archive early
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
 - [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
 - [flicker-missed](flicker-missed.md): Without counters, a spoof that flickers was seldom alerted
@@ -28,7 +28,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [guessed-bytes-outvote](guessed-bytes-outvote.md): A feeder that knows a message's bytes beforehand takes its verdict
 - [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
 - [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
-- [hub-starved-by-strangers](hub-starved-by-strangers.md): Receivers that a hub does not list used up its allowance
 - [import-warps-staggered-captures](import-warps-staggered-captures.md): `import beast` misdated captures that did not start and stop together
 - [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
@@ -87,6 +86,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [bbox-drops-jammed-frames](bbox-drops-jammed-frames.md): A box round the whole sky kept an eighth of the jammed frames
 - [besieged-coast-loses-clocks](besieged-coast-loses-clocks.md): A thin coast loses its clocks while every aircraft is spoofed
 - [blurred-towns-false-incidents](blurred-towns-false-incidents.md): Where receivers stand in a few towns, sites listed 200 m out opened incidents on honest aircraft
+- [both-nodes-close](both-nodes-close.md): Two nodes could each close one of a feeder's two connections
 - [broken-ipv6-stops-feeder](broken-ipv6-stops-feeder.md): `skywatch feed` never connected if a name's first address was silent
 - [busy-twins-exported-twice](busy-twins-exported-twice.md): `export` doubled a busy counterless feed after a pause, a slow takeover or a late redial
 - [calibrator-deaf-after-add](calibrator-deaf-after-add.md): A calibrator that missed `receivers add` never learned again
@@ -214,6 +214,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [hover-on-shared-address](hover-on-shared-address.md): A helicopter inherited the speed of an airliner with its address
 - [hub-list-undoes-revocation](hub-list-undoes-revocation.md): Changing a hub's list let revoked receivers and replaced UUIDs feed again
 - [hub-page-says-connected](hub-page-says-connected.md): A receiver that was taken off a hub's list was told to check its antenna
+- [hub-starved-by-strangers](hub-starved-by-strangers.md): Receivers that a hub does not list used up its allowance
 - [hub-window-never-grows](hub-window-never-grows.md): A hub's socket could stay at 128 KiB
 - [idle-log-hides-verdicts](idle-log-hides-verdicts.md): An idle ingest node made `replay --sample` ignore the archive
 - [idle-machine-stays-slow](idle-machine-stays-slow.md): On a busy host, an idle machine that had been called slow stayed so

@@ -35,6 +35,9 @@ limit than 1 kB/s. Only a feeder with a large buffer is worse off than in the la
 
 **What is left** is the other side of the trade. `local --world small --seed 5 unplug-machine cut-ingest-machine flap all-apart` left 24 of 307,010 receptions unrecorded, where that seed's unplugging had lost none with the farewell.
 One of them broke "recorded once": its feeder's buffer filled 2.7 s after the repair, before its kernel resent, and the check excuses that only during a fault. We left the check as it is.
-We know of nothing that a server's socket can send to bring the resend forward. A second connection, or `skywatch feed`, avoids it.
+`unplug-machine` alone repeats it: 41 of 80,049 unrecorded, and the one that breaks the promise "never left receiver 39", 2.6 s after the repair.
+
+We tried to bring the resend forward after a cut of 20 s. With nothing, five packets of data, urgent data, a wider window, probes every second, or a FIN, it came 6.5 s after the repair each time.
+Linux resends early only on an acknowledgement of new bytes, and the server has none. So each answer loses in one of two worlds that look alike, and neither is safe. A second connection, or `skywatch feed`, avoids it.
 
 Tests: `test_a_busy_feeder_is_left_to_deliver_after_a_cut` in tests/live/ingest/test_farewells.py. `test_a_feeders_buffer_stops_filling_as_soon_as_its_cut_is_mended` is expected to fail.

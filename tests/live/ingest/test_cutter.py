@@ -168,17 +168,37 @@ def test_a_receiver_that_dials_quickly_gets_no_fresh_allowances(at_once):
         changed = connections[: -at_once - 5 : -1]
         flags = cutter.cut(Sweep(changed), START + sweep / 5).receptions["flags"]
         admitted += np.count_nonzero(flags & EXCESS == 0)
-    assert 4000 <= admitted < 4 * 4100 and len(cutter.feeds.all_open()[0]) == 4
+    assert 4000 <= admitted < 2 * 4100 and len(cutter.feeds.all_open()[0]) == 4
 
 
-@pytest.mark.xfail(reason="redial-evades-flood-limits", strict=True, raises=AssertionError)
 def test_a_receivers_further_connections_bring_no_further_allowances():
     floods = (range(first, first + 4000) for first in range(0, 16_000, 4000))
     connections = [
         Connection(None, 0, unread=b"".join(beast(position(a)) for a in each)) for each in floods
     ]
-    flags = Cutter(0, None).cut(Sweep(connections), START).receptions["flags"]
+    flags = (cutter := Cutter(0, None)).cut(Sweep(connections), START).receptions["flags"]
     assert np.count_nonzero(flags & EXCESS == 0) < 4100
+    assert len(cutter.intake.quarantined_at(START)) == 4
+
+
+@pytest.mark.xfail(reason="redial-evades-flood-limits", strict=True, raises=AssertionError)
+def test_a_receivers_further_nodes_bring_no_further_allowances():
+    admitted, told = 0, []
+    for node in range(3):
+        (cutter := Cutter(node, None)).quarantines.hear(told, START)
+        data = b"".join(beast(position(3900 * node + n)) for n in range(3900))
+        admitted += np.count_nonzero(
+            cut(cutter, Connection(None, 0), data, 0)["flags"] & EXCESS == 0
+        )
+        told = cutter.quarantines.current
+    assert admitted < 4100
+
+
+def test_connections_that_meet_the_same_aircraft_pay_for_them_once():
+    data = b"".join(beast(position(address)) for address in range(3900))
+    connections = [Connection(None, 0, unread=data) for _ in range(4)]
+    flags = Cutter(0, None).cut(Sweep(connections), START).receptions["flags"]
+    assert len(flags) == 4 * 3900 and not np.any(flags & EXCESS)
 
 
 def test_a_quarantine_holds_on_a_new_connection_and_ends_on_time():
@@ -199,12 +219,11 @@ def test_a_hub_pays_only_for_its_listed_receivers():
     assert len(cut(cutter, hub, data, 0)) == 1 and hub.owed == len(data) // 10
 
 
-@pytest.mark.xfail(reason="hub-starved-by-strangers", strict=True, raises=AssertionError)
 def test_a_hub_pays_for_a_flood_under_an_unlisted_id():
     cutter, hub = Cutter(0, lambda _hub, _source: None), Connection(None, "north")
     flood = beast(POSITION) * 250_000  # more bytes than a listed receiver can save up
     cut(cutter, hub, b"\x1a\xe3" + (2).to_bytes(8) + flood, 0)
-    assert hub.owed > 0
+    assert hub.owed_for_strangers > len(flood)
 
 
 def test_made_up_ages_do_not_lift_the_limit_on_new_addresses():

@@ -1056,6 +1056,9 @@ def test_a_hubs_socket_holds_a_sweeps_worth_and_its_strangers_are_read_at_once()
         assert ours.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) > before
         hub.sendall(bytes(1_000_000))
         assert not feeders.sweep().behind and len(connection.unread) > sweep.EARNED_BYTES
+        connection.owed_for_strangers = 10 * sweep.STRANGERS_BYTES
+        hub.sendall(bytes(1_000_000))
+        assert [feeders.sweep().behind for _ in range(10)] == [True] * 9 + [False]
         feeders.close(feeders)
 
 

@@ -110,9 +110,9 @@ class Intake:
         find_steady(self._feeds, now, steady)
         return steady
 
-    def addresses_met(self, feeds: list[int]) -> int:
-        """How many addresses these feeds have ever taken into view."""
-        return int(self._feeds["seen"]["met"][feeds].sum())
+    def addresses_met(self, feeds: list[int] | slice) -> Array:
+        """How many addresses each of these feeds has ever taken into view."""
+        return np.asarray(self._feeds["seen"]["met"][feeds])
 
     def conditions(self, feeds: Array, now: float) -> tuple[Array, Array]:
         """Each feed's Reason for quarantine, and the seconds since its last position.

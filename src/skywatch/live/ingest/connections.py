@@ -33,6 +33,7 @@ class Connection:
     feed: int = -1  # the one of those that is the sender's own
     spent: float = 0.0  # its token bucket of bytes, as the sweep at which that was or will be empty
     owed: int = 0  # a hub's bytes of the last cut that have yet to be charged to that
+    owed_for_strangers: int = 0  # the rest of those bytes, which cost less
     sent_away: bool = False
     closed: bool = False
     revoked: bool = False  # so what it has left unread is recorded, and not judged

@@ -25,6 +25,7 @@ from skywatch.live.ingest.feeds import Feeds
 from skywatch.live.ingest.introductions import Introductions
 from skywatch.live.ingest.parser import Parser, Piece
 from skywatch.live.ingest.quarantines import Quarantines
+from skywatch.live.ingest.siblings import Siblings
 from skywatch.live.ingest.spool_limits import SpoolLimits
 from skywatch_feed.decoder import whole_frames
 
@@ -62,7 +63,7 @@ class Cutter:
         self._row_behind, self._spool_limits = row_behind, SpoolLimits()
         self._time = self._frozen = self._thawed = -math.inf
         self._calm_sweeps = _CALM_SWEEPS
-        self._parser = Parser()
+        self._parser, self._siblings = Parser(), Siblings(self.intake, self.feeds)
 
     @property
     def is_thawing(self) -> bool:
@@ -90,6 +91,7 @@ class Cutter:
         self.quarantines.spread(self._time)
         self.intake.set_probation(np.isin(self.feeds.table["receiver"], self.on_probation))
         batch = self.intake.take_parts(chain([frames], self._parse_reads(sweep)), self._time)
+        self._siblings.flag_excess(batch.receptions, self._time)
         for copies in filter(len, (batch.receptions, batch.unplaced)):
             self._date(copies)
             copies["connection"] = self.feeds.table["connection"][copies["receiver"]]
@@ -147,6 +149,7 @@ class Cutter:
                 self._split(connection, frames)
                 listed = int(np.count_nonzero(frames["receiver"] >= 0))
                 connection.owed = len(connection.unread) * listed // max(len(frames), 1)
+                connection.owed_for_strangers = len(connection.unread) - connection.owed
             connection.unread, connection.source = rest, source
         frames = self._parser.frames
         FRAMES.inc(len(frames))
@@ -196,7 +199,7 @@ class Cutter:
         times = [self._time - int(age_s * STEPS_PER_S) / STEPS_PER_S for age_s in ages_s]
         feed = self._feed(connection, connection.sender, times[0] if times else self._time)
         if times and min(times) < self._time - LONG_STEP_S:
-            met = self.intake.addresses_met(self.feeds.of(connection.sender))
+            met = int(self.intake.addresses_met(self.feeds.of(connection.sender)).sum())
             if not self._spool_limits.admits(connection.sender, met, self._time):
                 connection.relay.refuse()
                 self.dropped.append(connection)

@@ -36,6 +36,11 @@ class Feeds:
         self._holders: dict[int, Connection] = {}  # of the open feeds
         self._used = 0
 
+    @property
+    def receivers(self) -> Array:
+        """By feed, open or not."""
+        return np.asarray(self.table["receiver"][: self._used])
+
     def of(self, receiver: int) -> list[int]:
         return self._by_receiver.get(receiver, [])
 

@@ -23,6 +23,8 @@ from skywatch.live.ingest.direct import DirectReader
 EARNED_BYTES: Final = 64 * 1024
 """Each connection has a token bucket, which gains this in each sweep for each receiver on it. That
 is 320 KiB a second, five times what a radio can decode."""
+STRANGERS_BYTES: Final = 2 * 1024 * 1024
+"""Of all else that a hub sends cost it one sweep's gain, however many receivers it lists."""
 SAVED_SWEEPS: Final = 64
 """The bucket holds this many sweeps' gains, so that a backlog is read at once."""
 PARTING_SWEEPS: Final = 600
@@ -203,14 +205,16 @@ class Feeders:
         """Whether to read it again in this sweep. If so, the read is charged to its bucket.
 
         Over TLS, a read gives one record however many have come. A hub is charged only once its
-        bytes are parsed, for those that were its listed receivers'.
+        bytes are parsed, which shows whose they were.
         """
         size = len(data)
         if size < _READ_BYTES and not (size and isinstance(connection.socket, ssl.SSLSocket)):
             return False
         charge = connection.owed if connection.is_hub else max(size, _LEAST_CHARGE)
-        earned, connection.owed = EARNED_BYTES * max(len(connection.feeds), 1), 0
-        connection.spent = max(connection.spent, self._sweeps - self._saved) + charge / earned
+        earned = EARNED_BYTES * max(len(connection.feeds), 1)
+        sweeps = max(charge / earned, connection.owed_for_strangers / STRANGERS_BYTES)
+        connection.owed = connection.owed_for_strangers = 0
+        connection.spent = max(connection.spent, self._sweeps - self._saved) + sweeps
         self.behind |= connection.spent >= self._sweeps
         return connection.spent < self._sweeps
 
