@@ -1,6 +1,6 @@
 # `import beast` misdated captures that did not start and stop together
 
-Open for a replay that is longer than the overlap. An independent test of the importers found it.
+An independent test of the importers found it.
 
 **How it showed.** Twelve captures of 200 s, of which six began 100 s after the others, under 20 aircraft that also sent velocities. The import
 reported success, and a quarter of the frames were up to 101 s out. `score` then gave 3,280 of 11,768 messages a late verdict. Two cuts of the Helsinki
@@ -15,8 +15,10 @@ two sendings. Beyond the overlap there are only such pairs, so they won the medi
 | Keep a pair only if most of the nine around it agree within 0.5 s | Kept. It removes scattered pairs, so captures that never overlapped are refused. |
 | Of those, keep the longest run over which time never goes back | Kept. A replayed track agrees with itself, but not with the overlap before it. |
 
-The same captures now have every frame within 2 s, and no late verdict. A replay that is longer than the overlap itself can still win: nothing in the
-captures tells the two apart.
+The same captures now have every frame within 2 s, and no late verdict.
+
+A replay that was longer than the overlap still won, and we wrongly thought that nothing told the two apart. But the overlap has every aircraft in view, and a replay seldom does. So the run with the most aircraft now wins.
+Unless it has twice as many as any other, the import is refused. That costs captures of one aircraft and its replay, which used to merge, rightly or wrongly.
 
 **Tests.** In tests/offline/importers/test_import.py, `test_bytes_sent_again_after_another_capture_ended_do_not_move_a_capture` and
-`test_captures_that_share_only_recurring_bytes_are_refused`. All three cases failed before. `test_nor_does_a_replay_that_is_longer_than_the_overlap` is expected to fail.
+`test_captures_that_share_only_recurring_bytes_are_refused`. All three cases failed before. `test_nor_does_a_replay_that_is_longer_than_the_overlap` and the next are of the second fix.

@@ -167,7 +167,7 @@ def test_captures_that_began_at_different_times_merge_into_one_recording(tmp_pat
     assert "suspect" not in {v["verdict"] for v in verdicts}
 
 
-def captures_of(folder, *clocks, again=(), gps=False):
+def captures_of(folder, *clocks, again=(), gps=False, one_aircraft=0):
     """Of the same 1,000 messages, 0.1 s apart. A clock gives seconds, or NaN while it is down.
 
     The last messages have the bytes of those numbered in `again`.
@@ -175,6 +175,7 @@ def captures_of(folder, *clocks, again=(), gps=False):
     sent_s, frames = np.arange(1000) / 10, np.zeros(1000, FRAME)
     frames["length"], frames["data"] = 14, np.random.default_rng(0).integers(1, 256, (1000, 14))
     frames["data"][:, 0] = 17 << 3
+    frames["data"][:one_aircraft, 1:4] = 7
     frames[1000 - len(again) :] = frames[list(again)]
     paths = [folder / str(row) for row in range(len(clocks))]
     for path, clock in zip(paths, clocks, strict=True):
@@ -215,11 +216,16 @@ def test_bytes_sent_again_after_another_capture_ended_do_not_move_a_capture(tmp_
     assert merged_s == pytest.approx(heard / 10, abs=0.01)
 
 
-@pytest.mark.xfail(reason="import-warps-staggered-captures", strict=True, raises=AssertionError)
 def test_nor_does_a_replay_that_is_longer_than_the_overlap(tmp_path):
-    _, merged_s = captures_of(tmp_path, down(55, 100, 1), down(0, 45, 1), again=range(200))
+    clocks = down(55, 100, 1), down(0, 45, 1)
+    _, merged_s = captures_of(tmp_path, *clocks, again=range(200), one_aircraft=200)
 
     assert merged_s == pytest.approx(np.sort(np.r_[0:550, 450:1000]) / 10, abs=0.01)
+
+
+def test_a_replay_of_about_as_many_aircraft_as_the_overlap_has_is_refused(tmp_path):
+    with pytest.raises(InputError, match="as if they were replayed"):
+        captures_of(tmp_path, down(55, 100, 1), down(0, 45, 1), again=range(150))
 
 
 @pytest.mark.parametrize("way", [1, -1])

@@ -5,13 +5,14 @@ against the others by itself, beginning with a stretch that does not make the ot
 """
 
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.lib.recfunctions import repack_fields
 from numpy.lib.stride_tricks import sliding_window_view
 from scipy.ndimage import median_filter
@@ -26,6 +27,7 @@ _SMOOTHED = 9  # shared messages, of which a few may be repeats that were paired
 _STRETCHES_APART_S = 1e9
 _SKIP_S, _DRIFT = 0.5, 2e-4
 _JITTER_S = 0.005  # more than radio takes from one hearer to another
+_CLEARLY_MORE = 2  # times the aircraft of a replay, in the true overlap
 _ANCHORS_TRIED = 3
 _MOST_THREADS = 4  # each holds a whole capture
 
@@ -44,6 +46,7 @@ class _Stretch(NamedTuple):
     messages: Array  # numbered across all captures
     times: Array
     positions: Array
+    aircraft: Array
 
 
 def positions(frames: Array) -> Array:
@@ -96,8 +99,10 @@ def _stretches(captures: list[tuple[pa.Array, Array]]) -> tuple[list[_Stretch], 
     known = pa.concat_arrays([frames for frames, _ in captures]).dictionary_encode()
     ends = np.cumsum([len(rows) for _, rows in captures])
     numbers, stretches = np.split(known.indices.to_numpy(), ends), []
+    addresses = pc.binary_slice(known.dictionary, 1, 4).dictionary_encode().indices.to_numpy()
     for capture, (_, rows) in enumerate(captures):
-        columns = numbers[capture], rows["server_time"].copy(), positions(rows)
+        own = numbers[capture]
+        columns = own, rows["server_time"].copy(), positions(rows), addresses[own]
         starts = np.flatnonzero(np.diff(rows["id"])) + 1
         for parts in zip(*(np.split(column, starts) for column in columns), strict=True):
             if len(parts[0]) >= _FEWEST_SHARED:
@@ -130,13 +135,32 @@ def _best_shared(
     for row in sorted(shared, key=lambda row: -len(shared[row])):
         if len(shared[row]) < _FEWEST_SHARED:
             break
-        messages, times, at = (column[shared[row]] for column in stretches[row][1:])
+        messages, times, at, aircraft = (column[shared[row]] for column in stretches[row][1:])
         behind_s = heard_at[messages] - times
         same = np.flatnonzero(_borne_out(behind_s))
-        same = same[_longest_rise(heard_at[messages[same]])]
-        if len(same) >= _FEWEST_SHARED:
+        if runs := [same[run] for run in _runs(heard_at[messages[same]], behind_s[same])]:
+            same = _overlap_among(runs, aircraft)
             return row, Shift(at[same], median_filter(behind_s[same], _SMOOTHED))
     return None
+
+
+def _runs(heard_at: Array, behind_s: Array) -> Iterator[Array]:
+    """Rows that agree on when a stretch was. All runs but one are of replayed messages."""
+    left = np.arange(len(heard_at))
+    while len(run := left[_longest_rise(heard_at[left])]) >= _FEWEST_SHARED:
+        yield run
+        left = left[abs(behind_s[left] - np.interp(left, run, behind_s[run])) >= _SKIP_S]
+
+
+def _overlap_among(runs: list[Array], aircraft: Array) -> Array:
+    """A replay may be the longer, but it is seldom of the whole sky."""
+    counts = np.array([len(np.unique(aircraft[run])) for run in runs])
+    if (_CLEARLY_MORE * counts > counts.max()).sum() > 1:
+        raise InputError(
+            "the captures share messages at two different times, as if they were replayed, "
+            "so it is not known which came first; import each by itself"
+        )
+    return runs[counts.argmax()]
 
 
 def _borne_out(behind_s: Array) -> Array:
