@@ -5,6 +5,7 @@
 No receiver has a counter, and each world starts from no model. The worlds come from the tests' own
 simulator, and are those in which the fingerprint does worst: claims just over 50 or 100 km out,
 fast drag-offs and mirror images, with up to 4 dB of loss on each link that never changes.
+In one, every antenna is shaded to the east.
 Errors come an aircraft at a time, so aircraft are counted as well as messages.
 """
 
@@ -63,10 +64,21 @@ def mirrored(seed: int, db: float) -> h.Sky:
     return sky
 
 
+def shaded(seed: int, db: float, half_km: float = 120, km: float = 105, victims: int = 20) -> h.Sky:
+    sky = h.Sky(seed, 400)
+    for receiver in sky.add_receivers(20, half_km):
+        receiver.east_loss_db = db
+    sky.add_traffic(80, max(220, half_km))
+    for victim in sky.add_traffic(victims, max(200, half_km), start=90):
+        turn = sky.random.uniform(0, 7)
+        victim.claim = h.shifted(victim.course, h.step(km * math.cos(turn), km * math.sin(turn)))
+    return sky
+
+
 WORLDS = {
     f"{make.__name__}, {db} dB": partial(make, db=db)
     for make, db in product((nudged, shifted, dragged, mirrored), (0, 2, 4))
-}
+} | {"shaded, 12 dB": partial(shaded, db=12)}
 MESSAGES, AIRCRAFT = "clean verdicts", "aircraft ever clean"
 GROUPS = (
     "50 to 56 km out",

@@ -1,11 +1,13 @@
 # Without counters, a spoof that flickers was seldom alerted
 
-Open along the aircraft's course. Found by the [second look's benchmark](../second-look.md). In eight worlds of ours, 80 of 240 spoofs of 1 s in 4 were alerted: they were of 5, 20 and 200 km. With clocks all were.
+Found by the [second look's benchmark](../second-look.md). In eight worlds of ours, 80 of 240 spoofs of 1 s in 4 were alerted: they were of 5, 20 and 200 km. With clocks all were.
 
 **Cause.** With no counter a new track needed four paced messages, lest it be an undated backlog, and a flicker has two.
 
 **Fix.** A backlog lies in line with the course. A third excursion running that is over 37 degrees off that line needs no more pacing than a dated one. Now 179 are alerted.
 
-**What is left.** A flicker ahead or behind, of under about 80 km.
+That left a flicker ahead or behind, of under about 80 km.
 
-Test: `test_without_counters_a_spoof_of_one_second_in_four_is_alerted` in tests/core/engine/test_broken_tracks.py, whose cases in line are expected to fail.
+**Second fix.** A feed keeps its order, so slow feeds can take turns with quick ones, but no feed does with itself. A flicker in line now counts if two of the old track's last hearers have it too.
+
+Test: `test_without_counters_a_spoof_of_one_second_in_four_is_alerted` in tests/core/engine/test_broken_tracks.py. The test after it has the slow feeds.

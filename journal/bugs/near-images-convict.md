@@ -1,6 +1,6 @@
 # A list of sites that are all a few hundred kilometres out convicts honest aircraft
 
-Without clocks it is open: all sites are wrong, or all claims are, and no such incident is [confirmed](../confidence.md). With clocks it is fixed. Found by an independent test of the [fix for near swapped sites](near-swapped-sites-convict.md).
+Found by an independent test of the [fix for near swapped sites](near-swapped-sites-convict.md).
 
 **Promise.** Wrong or swapped sites open no incident, and are named.
 
@@ -49,4 +49,21 @@ A spoof towards the image gives no such majority. Three seeds of each:
 **Signal levels** were tried without clocks, by giving such sites the hearings of `radios/loudness.py`. At 4 W, sites within 120 km leaned to their images by 1.3 to 2.1 standard errors, and sites within 30 km by 0.3 to 1.8.
 Sound sites under a spoof leaned that way by up to 1.2, in only 16 worlds. At 1.3 W no hearing was called, since the claims are in reach. A bar in that gap would let a spoof unseat sound sites, so it was not taken.
 
-Tests: tests/core/learning/radios/test_trials.py. The row without clocks must stay unconfirmed, and "no incident" is expected to fail.
+**Third fix,** for sites without clocks, in `radios/nearness.py`. Those hearings asked the hard question: a slip, or a spoof of all traffic towards the image? Setting the sites aside is safe in both worlds,
+so only an easy one is needed. Does a receiver's level fall with the range from its listed site, or from an image that could hear the traffic? Each aircraft counts once, and a dozen decide.
+The first traffic settles a sound site for good, so a later spoof cannot unseat it. Arrival times and hearings still overrule.
+
+Eight worlds to a row, with lasting losses of 0 to 4 dB on each link:
+
+| without clocks | before | now | sites set aside |
+| --- | --- | --- | --- |
+| no sign at 4 W: false incidents, of 560 | 479 | 0 | 157 of 160 |
+| no sign at 1.3 W | 74 | 0 | 152 |
+| swapped, around 30 N, 31.6 E | 26 | 0 | 158, from 82 |
+| sound sites, 32 of 40 aircraft jump towards the image: alerted, of 256 | 256 | 256 | 0 |
+| 36 of 40 are there from the start: of 288 | 288 | 288 | **23** of 128, from 0 |
+| sound sites, all 12 dB louder on the side of their images | 0 false | 0 | **6** of 160, from 0 |
+
+The last two rows are its cost. A receiver that reports no levels has no such help.
+
+Tests: tests/core/learning/radios/test_trials.py.

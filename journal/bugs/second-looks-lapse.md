@@ -1,10 +1,17 @@
-# A second look that waits for half an hour is never taken
+# A second look that waits for a day is never taken
 
 Open. Found by a review of the limits that the manual admitted. After a stall of most of a very large network, one process cannot take all the looks in time, and a spoof in that backlog gets no alert.
 
 **Tried.** The wait went from ten minutes to thirty with [long outages](long-outage-spoof-unalerted.md), and [looks got three times cheaper](../second-look.md#in-a-large-network).
 
-**Why it still lapses.** Looks are taken oldest first, so without a limit one great stall would hold up every later look. Retention and `replay` also search the alerts only as far ahead as a finding can come.
-With no limit they would need an index of late findings. Sharing the looks among machines is untried.
+**Why it had to lapse.** Looks were taken oldest first, so one great stall would have held up every later look. They were also struck off only all together, so a failure began them all again.
+And the retention read the alert log afresh for each segment, as far ahead as a finding can come.
 
-**Test.** `test_a_slow_look_still_alerts_an_aircraft_that_has_gone` in tests/core/engine/test_looks_owed.py. Its case of 2,000 s is expected to fail.
+**Fix.** Each look is struck off as it ends, and one that fails holds up no other aircraft's. Spans over half an hour old have a lane of their own.
+The retention remembers what it has read of the alert log. So a look now waits a day.
+
+**Cost.** Two looks can be in memory at once. `replay` reads up to two days of the alert log, where it read 90 minutes, and so does the retention once after a start.
+
+**What is left.** With no limit, each `replay` would read the alert log to its end. That needs a stored index of late findings. Sharing the looks among machines is untried.
+
+**Tests.** `test_a_slow_look_still_alerts_an_aircraft_that_has_gone` in tests/core/engine/test_looks_owed.py, whose case of 25 hours is expected to fail. tests/live/scoring/test_second_looks.py has the lanes.

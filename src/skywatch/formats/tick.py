@@ -11,7 +11,7 @@ import msgspec
 import zstandard
 
 from skywatch.base.packing import pack, unpack
-from skywatch.core.engine.backlogs import Review
+from skywatch.core.engine.backlogs import Review, Taken
 from skywatch.core.engine.outcome import IncidentChange, Outcome, upgraded
 from skywatch.formats.routes import Routes
 
@@ -58,6 +58,7 @@ class Report(msgspec.Struct, frozen=True):
 
     findings: list[Finding] = []
     looked: float = 0.0  # the looks that the shard was owed at this `now` have been taken
+    only: Taken | None = None  # or just this one has
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -79,7 +80,7 @@ class Progress(msgspec.Struct, frozen=True):
     def review(self) -> Review:
         """The report, as the engine takes it."""
         report = self.report or Report()
-        return Review(report.looked, [finding.alert for finding in report.findings])
+        return Review(report.looked, [finding.alert for finding in report.findings], report.only)
 
     @property
     def lag_s(self) -> float:

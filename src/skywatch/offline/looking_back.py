@@ -22,7 +22,8 @@ from skywatch.history.archive.tables.frames import among
 from skywatch.history.archive.tables.verdicts import ticks_table
 
 KEPT_RECEPTIONS: Final = 20_000_000
-"""With their verdicts, about 1.4 GB. Above 5,500 a second, a look cannot reach back as far."""
+"""With their verdicts, about 1.4 GB. A look reaches back no further."""
+_TICK_RECEPTIONS: Final = 40  # that take as much memory as an empty tick
 
 _T = TypeVar("_T")
 
@@ -56,11 +57,11 @@ class Looks:
 
     def keep(self, now: float, batch: Batch, outcome: Outcome) -> None:
         self._past.append(_Past(now, batch, outcome))
-        self._kept += len(batch.receptions)
+        self._kept += len(batch.receptions) + _TICK_RECEPTIONS
         while len(self._past) > 1 and (
             self._kept > KEPT_RECEPTIONS or self._past[0].now < now - OLDEST_S - LEAD_S
         ):
-            self._kept -= len(self._past.popleft().batch.receptions)
+            self._kept -= len(self._past.popleft().batch.receptions) + _TICK_RECEPTIONS
 
     async def take(self, owed: Array, model: Model) -> list[IncidentChange]:
         alerts = []

@@ -257,20 +257,43 @@ def test_a_twin_that_misses_some_beats_as_the_same_receivers_hear_the_other_open
     assert not twin_that_misses_some_beats().incidents
 
 
-@pytest.mark.parametrize("km", [5, 20])
-@pytest.mark.parametrize(
-    "way",
-    [
-        "north_km",
-        pytest.param("east_km", marks=pytest.mark.xfail(reason="flicker-missed", strict=True)),
-    ],
-)
+@pytest.mark.parametrize("km", [5, 20, -5, -20])
+@pytest.mark.parametrize("way", ["north_km", "east_km"])
 def test_without_counters_a_spoof_of_one_second_in_four_is_alerted(way, km):
     stage = Stage().fly(0, 20, clocked=False)
     for k, t in enumerate(np.arange(20, 60, 0.5)):
         stage.send(t, cruise(t, **{way: -km * (k % 8 < 2)}), cruise(t), clocked=False)
     stage.run()
     assert [change.issued - T0 < 35 for change in opened(stage)] == [True]
+
+
+@pytest.mark.parametrize("late_s", [20, 80])
+def test_slow_feeds_that_fill_the_gaps_of_the_others_are_no_flicker(late_s):
+    stage = Stage()
+    for k, t in enumerate(np.arange(0, 140, 0.5)):
+        slow = t > 20 and k % 8 < 2
+        by = range(4, 8) if slow else range(4)
+        stage.send(t, cruise(t), cruise(t), by, clocked=False, late_s=late_s * slow)
+    stage.fly(140, 150 + late_s, by=range(4), clocked=False).run()
+    assert not stage.incidents
+
+
+def levels_change_at_a_jump(receivers, steps_db):
+    stage, other = Stage().fly(0, 20, by=range(4), clocked=False), passing_by(40, 30)
+    for receiver in range(4):
+        signal = round(60 * 10 ** (steps_db[receiver] * (receiver < receivers) / 20))
+        stage.fly(20.25, 40, other, other, [receiver], clocked=False, signal=signal)
+    stage.run()
+    return stage
+
+
+def test_a_twin_that_takes_over_is_told_by_its_signal_levels():
+    assert not levels_change_at_a_jump(4, (6, -5, 4, -7)).incidents
+
+
+@pytest.mark.parametrize(("receivers", "steps_db"), [(4, (3, -3, 2, 3)), (2, (12, -12, 0, 0))])
+def test_neither_fading_nor_two_feeders_levels_hide_a_jump(receivers, steps_db):
+    assert opened(levels_change_at_a_jump(receivers, steps_db))
 
 
 def test_a_twin_that_was_outvoted_has_not_jumped_when_the_crowd_goes_over_to_it():

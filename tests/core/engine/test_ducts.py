@@ -6,15 +6,10 @@ import pytest
 
 from tests.support import skies as h
 
-LEAKS = pytest.mark.xfail(reason="duct-without-clocks", strict=True)
 
-
-@pytest.mark.parametrize(
-    ("clocked", "seed"), [(True, 1), (False, 1), (False, 2), pytest.param(False, 8, marks=LEAKS)]
-)
-def test_a_duct_convicts_nobody(clocked, seed):
+def assert_only_the_spoof_is_alerted(clocked, seed, hearers=6, km=750, by="alt_m"):
     def far_off(number):
-        east, north = 750 * math.cos(number / 40), 650 * math.sin(number / 40)
+        east, north = km * math.cos(number / 40), (km - 100) * math.sin(number / 40)
         return h.straight(east, north, 0, 120, at=300)
 
     sky = h.Sky(seed, 300)
@@ -22,9 +17,23 @@ def test_a_duct_convicts_nobody(clocked, seed):
         receiver.range_km, receiver.has_clock = 170, clocked
     sky.add_traffic(40, 110)
     (victim,) = sky.add_traffic(1, 110, claim=far_off(-4), start=120)
-    highest = sorted(sky.receivers, key=lambda receiver: -receiver.alt_m)[:6]
+    highest = sorted(sky.receivers, key=lambda receiver: -getattr(receiver, by))[:hearers]
     ducted = [sky.add_flight(far_off(number), start=120, duct=highest) for number in range(20)]
     result = h.score(sky)
     assert len(result.of(*ducted)) > 5000
     opened = [alert["aircraft"] for alert in result.opened()]
     assert opened == [victim.name]
+
+
+@pytest.mark.parametrize(("clocked", "seed"), [(True, 1), (False, 1), (False, 2), (False, 8)])
+def test_a_duct_convicts_nobody(clocked, seed):
+    assert_only_the_spoof_is_alerted(clocked, seed)
+
+
+def test_nor_does_one_from_just_beyond_the_horizon():
+    assert_only_the_spoof_is_alerted(False, 1, hearers=10, km=600)
+
+
+@pytest.mark.xfail(reason="duct-without-clocks", strict=True, raises=AssertionError)
+def test_nor_one_that_reaches_just_the_nearest_receivers():
+    assert_only_the_spoof_is_alerted(False, 2, hearers=8, km=600, by="lon")

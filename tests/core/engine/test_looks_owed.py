@@ -4,7 +4,10 @@ import numpy as np
 import pytest
 
 from skywatch.core.engine.engine import Engine
-from skywatch.core.intake.records import empty_batch
+from skywatch.core.intake.records import empty_batch, joined
+from skywatch.core.second_look.extents import Extents
+from skywatch.core.second_look.planning import Look
+from skywatch.core.second_look.reordering import extent, within
 from skywatch.offline.looking_back import LookingBack
 from tests.core.engine.stage import EVERYONE, T0, Stage
 from tests.core.engine.test_late import ASIDE, hold
@@ -37,14 +40,14 @@ def test_a_span_that_other_hearers_checked_finely_is_owed_none():
     assert not len(owed(hold(Stage().fly(0, 100, by=range(2, 8)), 40, 60, 70, by=range(2))))
 
 
-@pytest.mark.parametrize("outage_s", [700, 3400, pytest.param(4000, marks=TOO_OLD)])
+@pytest.mark.parametrize("outage_s", [700, 3400, 4000, 80_000, pytest.param(90_000, marks=TOO_OLD)])
 def test_a_spoof_that_waited_out_a_long_outage_opens_an_incident(outage_s):
     stage = hold(Stage().fly(0, 40).fly(80, 90), 40, 60, outage_s, ASIDE, by=EVERYONE)
     hold(stage, 60, 80, outage_s, by=EVERYONE).run()
     assert "afterwards" in stage.incidents[0].evidence
 
 
-@pytest.mark.parametrize("takes_s", [1200, pytest.param(2000, marks=LAPSES)])
+@pytest.mark.parametrize("takes_s", [1200, 2000, 80_000, pytest.param(90_000, marks=LAPSES)])
 def test_a_slow_look_still_alerts_an_aircraft_that_has_gone(takes_s):
     stage, engine = (
         hold(Stage().fly(0, 40).fly(60, 70), 40, 60, 70, ASIDE, by=EVERYONE),
@@ -65,3 +68,16 @@ def test_a_spoof_that_only_backlogs_with_no_counter_show_opens_an_incident():
     stage = hold(Stage().fly(0, 10), 10, 30, 40, ASIDE, by=EVERYONE, clocked=False).fly(30, 70)
     stage.run()
     assert stage.incidents
+
+
+def test_later_looks_read_only_the_entries_that_hold_their_span():
+    stage = hold(Stage().fly(0, 40).fly(400, 600), 40, 60, 500, by=EVERYONE)
+    batches, extents = [batch for _, batch in stage.batches()], Extents()
+    look = Look(int(T0) + 30, int(T0) + 70, frozenset())
+    assert extents.runs(3, len(batches) - 1, look) == [(3, len(batches) - 1)]
+    for number, batch in enumerate(batches):
+        extents.note(number, *extent(batch, stage.model))
+    runs = extents.runs(3, len(batches) - 1, look)
+    read = [batch for first, last in runs for batch in batches[first : last + 1]]
+    assert len(read) < len(batches) / 10
+    assert len(within(joined(read), *look[:2]).receptions) == 30 * 2 * len(EVERYONE)

@@ -10,9 +10,12 @@ import msgspec
 import numpy as np
 import pytest
 
+from skywatch.base.records import join
 from skywatch.cluster.config import Config, Role
+from skywatch.core.engine.backlogs import OWED
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import TICK_S
+from skywatch.core.second_look import planning
 from skywatch.history.archive.past import History
 from skywatch.history.replay.choosing import find_all
 from skywatch.history.replay.findings import findings_naming, is_found_again
@@ -104,13 +107,13 @@ def test_short_spoofs_in_a_log_that_was_passed_over_are_alerted_soon_after_its_r
 @pytest.mark.parametrize("victims", ["writers", "scorers", "learner", "reshard"])
 def test_a_failure_between_two_findings_loses_and_repeats_none(victims, monkeypatch):
     async def scenario(world):
-        reported, report = asyncio.Event(), looker._report
+        reported, report = asyncio.Event(), looker._Desks.report
 
         async def report_and_tell(*args):
             await report(*args)
             reported.set()
 
-        monkeypatch.setattr(looker, "_report", report_and_tell)
+        monkeypatch.setattr(looker._Desks, "report", report_and_tell)
         cluster = await with_its_log_passed_over(world)
         await reported.wait()
         names = {
@@ -139,3 +142,45 @@ def test_random_faults_during_a_look_lose_and_repeat_no_incident(seed):
         await check_each_spoof_has_one_incident_that_replays(cluster)
 
     simulate(scenario, seed)
+
+
+def test_a_look_at_an_old_span_that_never_ends_holds_up_no_new_one(monkeypatch):
+    hand_in, take, stuck = looker.hand_in, looker.take, []
+
+    async def with_an_old_span(*args):
+        owed = await hand_in(*args)
+        old = np.array([(START - 5000, START - 4000, 1)], OWED)
+        return msgspec.structs.replace(owed, spans=join([owed.spans, old]))
+
+    async def slowly(look, *rest):
+        if look.until < START:
+            stuck.append(look)
+            await asyncio.Event().wait()
+        async for found in take(look, *rest):
+            yield found
+
+    async def scenario(world):
+        await check_each_spoof_has_one_incident_that_replays(await with_its_log_passed_over(world))
+
+    monkeypatch.setattr(looker, "hand_in", with_an_old_span)
+    monkeypatch.setattr(looker, "take", slowly)
+    simulate(scenario, 0)
+    assert len(stuck) == 1
+
+
+def test_a_look_that_fails_is_taken_again_and_those_before_it_are_not(monkeypatch):
+    take, starts = looker.take, []
+
+    def failing_once(look, *rest):
+        starts.append(look.since)
+        if len(starts) == 2:
+            raise TimeoutError
+        return take(look, *rest)
+
+    async def scenario(world):
+        await check_each_spoof_has_one_incident_that_replays(await with_its_log_passed_over(world))
+
+    monkeypatch.setattr(planning, "LONGEST_LOOK_S", 10)
+    monkeypatch.setattr(looker, "take", failing_once)
+    simulate(scenario, 0)
+    assert [starts.count(since) for since in starts[:2]] == [1, 2]

@@ -25,11 +25,20 @@ OWED = np.dtype([("since", "f8"), ("until", "f8"), ("aircraft", "u4")], align=Tr
 _FOUND_LATE: Final = "This was found afterwards, in receptions that were held up on their way."
 
 
+class Taken(NamedTuple):
+    """What one look has covered."""
+
+    since: int
+    until: int
+    aircraft: tuple[int, ...]
+
+
 class Review(NamedTuple):
     """What second looks hand to a tick."""
 
     looked: float  # the looks that were owed at this `now` have all been taken; 0 if none
     alerts: Sequence[IncidentChange]  # a look's last word on each spoof that it found
+    only: Taken | None = None  # or just this one has been taken
 
 
 NO_REVIEW: Final = Review(0.0, ())
@@ -45,8 +54,10 @@ class Backlogs:
         if arrears.note(sky.aircraft, receptions, slots, now):
             self.due = now
 
-    def advance(self, sky: Sky, now: float, looked: float, work: Work) -> None:
-        self.due, self._worth_a_look_at = arrears.advance(sky, now, float(looked), work)
+    def advance(self, sky: Sky, now: float, review: Review, work: Work) -> None:
+        if review.looked:
+            _strike_off(sky, review)
+        self.due, self._worth_a_look_at = arrears.advance(sky, now, work)
 
     def owed(self, sky: Sky, now: float) -> Array:
         if now < self._worth_a_look_at:
@@ -57,6 +68,18 @@ class Backlogs:
         owed["since"], owed["until"] = rows["owed_since"][slots], rows["owed_until"][slots]
         owed["aircraft"] = addresses[slots]
         return owed
+
+
+def _strike_off(sky: Sky, review: Review) -> None:
+    """A span shrinks only from its start, so a look that failed is never passed over."""
+    rows, until = sky.aircraft["arrears"], math.inf
+    covered = (rows["owed_at"] > 0.0) & (rows["owed_at"] <= review.looked)
+    if look := review.only:
+        covered &= np.isin(sky.addresses, look.aircraft)
+        covered &= rows["owed_since"] >= look.since
+        until = look.until
+    done = np.minimum(rows["owed_until"][covered], until)
+    rows["owed_since"][covered] = np.maximum(rows["owed_since"][covered], done)
 
 
 def open_incidents(

@@ -75,7 +75,7 @@ class Engine:
         if len(due) and visit(self._roster.sky, due, tick, self._work, self._out):
             self._roster.release_gone()
         if review.looked or now >= self._backlogs.due:
-            self._backlogs.advance(self._roster.sky, tick.now, review.looked, self._work)
+            self._backlogs.advance(self._roster.sky, tick.now, review, self._work)
         self._oversized_ticks = self._oversized_ticks + 1 if self._roster.is_oversized else 0
         if self._oversized_ticks > _SHRINK_AFTER_TICKS:
             self._roster = self.restore([self.snapshot()])._roster
@@ -120,7 +120,7 @@ class Engine:
             engine._tracker.followed.restore(part.followed, keep)
             engine._tracker.pursuits.table.restore(part.pursued, keep)
             engine.listening.merge(part.spans)
-        engine._backlogs.advance(engine._roster.sky, 0.0, 0.0, engine._work)  # only finds its `due`
+        engine._backlogs.advance(engine._roster.sky, 0.0, NO_REVIEW, engine._work)  # for its `due`
         return engine
 
     @classmethod

@@ -35,6 +35,7 @@ TESTIMONY: Final = np.dtype(
         ("log_silent", "f4"),  # the model's log-odds that it would hear none of the tally
         ("level_db", "f4"),  # less the transponder's power; NaN if unknown
         ("excess_db", "f4"),  # of that over the model; NaN if its level is not used
+        ("power_db", "f4"),  # as estimated, over the usual
         ("leverage", "f4"),  # its own share in the estimate of that power
         ("heard", "i1"),
         ("outcome", "i1"),  # negative if its count is no fair sample
@@ -102,6 +103,7 @@ def _describe(row: Record, witness: Record, place: Record, shift: int, crowd: Cr
     row.share = coverage.share[ring_of(witness.km, shift)] * (row.band >= 0)
     row.log_silent = crowd.log_odds[row.plateau, row.sight, row.share, 0]
     row.level_db = witness.reading[LEVEL] - place.common[LEVEL]
+    row.power_db = place.common[LEVEL]
     used = witness.weight[LEVEL] > 0
     row.excess_db = witness.error[LEVEL, 0] - place.common[LEVEL] if used else np.nan
     row.leverage = witness.weight[LEVEL] / place.common_weight[LEVEL]

@@ -42,6 +42,9 @@ FIRST_MARGIN: Final = 4.0
 """The log-odds that clean takes until the network has shown what it can spare."""
 FIRST_LASTING: Final = np.array([0.5], np.float32)
 """The share of a level's error that is taken to last, until it has been measured."""
+NO_SHADES: Final = np.ones((0, SECTORS), np.float32)
+"""A `stretch` says how many times further off an aircraft seems, by receiver and sector, for a
+shade that neighbours share. Receivers beyond its end have none."""
 
 COVERAGE = np.dtype(
     [
@@ -77,6 +80,7 @@ class Cells(NamedTuple):
     experience: Array  # EXPERIENCE for each receiver, in bytes, so that learning can carry on
     outcomes: Array  # the counts behind `log_odds`
     lasting: Array = FIRST_LASTING  # after two minutes; then, once learned, after half a minute
+    stretch: Array = NO_SHADES
 
 
 def blank_cells(count: int) -> Cells:
@@ -90,8 +94,10 @@ def blank_cells(count: int) -> Cells:
 
 def remap(cells: Cells, old_rows: Array) -> Cells:
     """The cells of another receiver list, given each one's row in the old list, or -1."""
-    blank = blank_cells(1)
+    blank, stretch = blank_cells(1), np.ones((len(cells.coverage) + 1, SECTORS), np.float32)
+    stretch[: len(cells.stretch)] = cells.stretch
     return cells._replace(
+        stretch=stretch[old_rows] if len(cells.stretch) else NO_SHADES,
         coverage=np.append(cells.coverage, blank.coverage)[old_rows],
         experience=np.vstack([cells.experience, blank.experience])[old_rows],
     )

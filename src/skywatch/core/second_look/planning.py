@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Final, NamedTuple
 
 from skywatch.base.jit import Array
+from skywatch.core.engine.backlogs import Taken
 
 LEAD_S: Final = 30
 """Of traffic before the disturbance, from which clocks and tracks are learned."""
@@ -17,6 +18,11 @@ class Look(NamedTuple):
     since: int  # Unix seconds, with the lead and the tail
     until: int
     aircraft: frozenset[int]
+
+    def taken(self, owed: Array) -> Taken:
+        """What it covers of one shard's OWED spans."""
+        own = sorted(self.aircraft.intersection(owed["aircraft"].tolist()))
+        return Taken(self.since + LEAD_S, self.until - TAIL_S, tuple(own))
 
 
 def plan(owed: Array) -> Iterator[Look]:

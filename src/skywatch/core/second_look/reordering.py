@@ -33,6 +33,14 @@ def within(batch: Batch, since: int, until: int) -> Batch:
     return Batch(receptions.compress(sent & judged), uptimes.compress(told))
 
 
+def extent(batch: Batch, model: Model) -> tuple[float, float]:
+    """The batch has nothing `within` a span that lies outside these times, redated or not."""
+    receptions = join([batch.receptions, redated(batch, model).receptions])
+    times = np.append(receptions["server_time"] - receptions["lag_s"], batch.uptimes["through"])
+    earliest = -np.inf if _are_undated(receptions).any() else times.min(initial=np.inf)
+    return earliest, times.max(initial=-np.inf)
+
+
 def in_order_of_sending(batches: Iterable[Batch], since: int) -> Batch:
     """The input `within` a span, sorted by when it would have come.
 

@@ -1,6 +1,6 @@
 """Finds the incidents that a time's messages may have opened, which a second look does late."""
 
-from collections.abc import Iterable
+import math
 from contextlib import aclosing
 from functools import partial
 
@@ -12,21 +12,29 @@ from skywatch.storage.log import Store
 from skywatch.storage.log.search import bisect_log
 
 
-async def opened_afterwards(store: Store, spans: Iterable[tuple[float, float]]) -> list[Alert]:
-    """The first alerts from each of these spans, and for as long after it as a look can take."""
-    log, found = await store.log(ALERTS), dict[str, Alert]()
-    first, last = 1, await log.last()
-    for since, until in sorted(spans):
-        first = await bisect_log(log.get, first, last, partial(_is_from, since))
-        async with aclosing(log.read(first, last)) as entries:
+class Openings:
+    """Reads each step of the alert log once, as long as it is asked of ever later times."""
+
+    def __init__(self, store: Store) -> None:
+        self._store, self._since, self._next = store, math.inf, 1
+        self._read: list[tuple[float, Alert]] = []
+
+    async def afterwards(self, since: float, until: float) -> list[Alert]:
+        """The first alerts from this span, and for as long after it as a look can take."""
+        if since < self._since:
+            self._read, self._next = [], 1
+        self._since, self._read = since, [each for each in self._read if each[0] >= since]
+        log, end = await self._store.log(ALERTS), until + LATEST_ALERT_S
+        last = await log.last()
+        self._next = await bisect_log(log.get, self._next, last, partial(_is_from, since))
+        async with aclosing(log.read(self._next, last)) as entries:
             async for entry in entries:
-                if (step := decode_step(entry.data)).time > until + LATEST_ALERT_S:
+                if (step := decode_step(entry.data)).time > end:
                     break
-                first = entry.number + 1
-                for alert in (delivery.alert for delivery in step.deliveries):
-                    if alert.state == "opened":
-                        found[alert.incident] = alert
-    return [*found.values()]
+                self._next = entry.number + 1
+                alerts = (delivery.alert for delivery in step.deliveries)
+                self._read += [(step.time, each) for each in alerts if each.state == "opened"]
+        return [alert for time, alert in self._read if time <= end]
 
 
 def _is_from(time: float, entry: bytes) -> bool:

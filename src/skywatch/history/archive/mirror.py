@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 from collections import deque
 from datetime import timedelta
-from typing import Final
+from functools import cached_property
+from typing import TYPE_CHECKING, Final
 from weakref import WeakValueDictionary
 
 from skywatch.cluster.node import Node
@@ -18,6 +19,9 @@ from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.shelf import put
 from skywatch.history.archive.sources import Sources, Unavailable
 from skywatch.history.archive.uploading import Uploader
+
+if TYPE_CHECKING:
+    from skywatch.history.archive.retention import Thinner
 
 SCRUB_BYTES_PER_S: Final = 32e6
 SCRUB_PAUSE_S: Final = 3600.0
@@ -251,13 +255,16 @@ class Mirror:
     def _is_settled(self, number: int) -> bool:
         return number <= self._surveyed and number not in self._lacking
 
+    @cached_property
+    def _thinner(self) -> "Thinner":
+        from skywatch.history.archive.retention import Thinner  # with the encoder, which is large
+
+        return Thinner(self._node, self._catalogue, self._for_old)
+
     async def _thin(self, segment: Segment, anchor: Segment) -> None:
         async with self.lock(segment):
             if not (await self._for_old.manifest(segment)).has_expired:
-                from skywatch.history.archive import retention  # with the encoder, which is large
-
-                thinner = retention.Thinner(self._node, self._catalogue, self._for_old)
-                manifest, files = await thinner.thin(segment, anchor)
+                manifest, files = await self._thinner.thin(segment, anchor)
                 await asyncio.to_thread(
                     put, self._folder, segment.name, manifest, files.__getitem__
                 )

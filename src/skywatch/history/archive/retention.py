@@ -11,7 +11,7 @@ from typing import Final
 from skywatch.cluster.logs import ALERTS, CELLS
 from skywatch.cluster.node import Node
 from skywatch.core.second_look.planning import LEAD_S, LONGEST_LOOK_S, TAIL_S
-from skywatch.history.archive.afterwards import opened_afterwards
+from skywatch.history.archive.afterwards import Openings
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.episodes import steps_from
 from skywatch.history.archive.manifest import Manifest, Part
@@ -26,6 +26,7 @@ _AROUND_S: Final = 120.0
 class Thinner:
     def __init__(self, node: Node, catalogue: Catalogue, sources: Sources) -> None:
         self._node, self._catalogue, self._sources = node, catalogue, sources
+        self._openings = Openings(node.store)
 
     async def thin(self, segment: Segment, anchor: Segment) -> tuple[Manifest, dict[str, bytes]]:
         """Verdicts up to `anchor` may replay from this segment, and no later ones do."""
@@ -99,5 +100,5 @@ class Thinner:
         """A second look's incident replays from segments in which no verdict names it."""
         since = (await self._catalogue.get(segment.number - 1)).time - _AROUND_S
         until = anchor.time + LEAD_S + LONGEST_LOOK_S + TAIL_S
-        alerts = await opened_afterwards(self._node.store, [(since, until)])
+        alerts = await self._openings.afterwards(since, until)
         return {int(alert.aircraft, 16) for alert in alerts if alert.time < until}

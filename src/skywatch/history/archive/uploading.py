@@ -9,7 +9,8 @@ import contextlib
 import itertools
 from collections import deque
 from collections.abc import Awaitable, Callable
-from typing import Final
+from functools import cached_property
+from typing import TYPE_CHECKING, Final
 
 import msgspec
 
@@ -25,6 +26,9 @@ from skywatch.history.archive.manifest import Manifest
 from skywatch.history.archive.s3 import StoreError
 from skywatch.history.archive.shelf import put
 from skywatch.history.archive.sources import Sources, Unavailable
+
+if TYPE_CHECKING:
+    from skywatch.history.archive.retention import Thinner
 
 LATE_S: Final = 300.0
 """A segment that is not in the store by then raises an alarm."""
@@ -179,12 +183,15 @@ class Uploader:
             else:
                 await asyncio.sleep(4 * _LOOK_S)
 
+    @cached_property
+    def _thinner(self) -> "Thinner":
+        from skywatch.history.archive.retention import Thinner  # with the encoder
+
+        return Thinner(self._node, self._catalogue, self._sources)
+
     async def _thin_one(self, segment: Segment, anchor: Segment) -> None:
         async def thin(segment: Segment, bucket: Bucket) -> None:
-            from skywatch.history.archive.retention import Thinner  # with the encoder
-
-            thinner = Thinner(self._node, self._catalogue, self._sources)
-            manifest, files = await thinner.thin(segment, anchor)
+            manifest, files = await self._thinner.thin(segment, anchor)
             await in_thread(put, bucket, bucket.name_of(segment), manifest, files.__getitem__)
 
         await self._see_to(segment.number, lambda manifest: manifest.has_expired, thin)

@@ -12,9 +12,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from skywatch.base import edition
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
-from skywatch.core.model.cells import FIRST_LASTING, Cells, blank_cells
+from skywatch.core.model.cells import FIRST_LASTING, NO_SHADES, Cells, blank_cells
 from skywatch.core.model.clocks import CLOCK, UNTRIED_SITE_M, ClockState, Proof, unknown_clocks
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RADIO, as_stored
@@ -76,11 +77,14 @@ class Models:
 
 
 def cell_arrays(sites: Sites, cells: Cells) -> dict[str, Array]:
-    return {"ids": np.array(sites.ids, str), "places": sites.places, **cells._asdict()}
+    arrays = {"ids": np.array(sites.ids, str), "places": sites.places, **cells._asdict()}
+    if edition.in_force < 2:  # whose readers would take the cells for blank
+        del arrays["stretch"]
+    return arrays
 
 
 def read_cells(version: Version) -> tuple[Sites, Cells]:
-    arrays = {"lasting": FIRST_LASTING, **version.arrays}
+    arrays = {"lasting": FIRST_LASTING, "stretch": NO_SHADES, **version.arrays}
     sites = Sites(arrays.pop("ids").tolist(), arrays.pop("places"))
     if _layout(arrays) != _layout(blank_cells(1)._asdict()):
         return sites, blank_cells(len(sites.ids))

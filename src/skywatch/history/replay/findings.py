@@ -9,8 +9,9 @@ from skywatch.core.engine.sharding import shard_of
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.core.second_look.case import decode_case, hear, timeless
 from skywatch.core.second_look.reordering import in_order_of_sending, redated, within
+from skywatch.formats.alerts import Alert
 from skywatch.formats.tick import Finding
-from skywatch.history.archive.afterwards import opened_afterwards
+from skywatch.history.archive.afterwards import Openings
 from skywatch.history.archive.past import History
 from skywatch.history.models.parts import Models
 from skywatch.history.replay.choosing import Stored
@@ -22,7 +23,10 @@ async def findings_naming(
     """Each incident that a look opened in the name of one of these verdicts, with its finding."""
     issued = {stored.verdict["id"]: stored.verdict["issued"] for stored in verdicts}
     minutes = {time // 60 * 60 for time in issued.values()}
-    alerts = await opened_afterwards(history.store, [(each, each + 60) for each in minutes])
+    openings, opened = Openings(history.store), dict[str, Alert]()
+    for minute in sorted(minutes):
+        opened |= {each.incident: each for each in await openings.afterwards(minute, minute + 60)}
+    alerts = opened.values()
     for alert in (each for each in alerts if each.issued > issued.get(each.verdict_id, np.inf)):
         address = np.array([int(alert.aircraft, 16)])
         for generation, count in enumerate(counts):

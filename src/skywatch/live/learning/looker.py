@@ -5,12 +5,14 @@ committed the look's last report. So after any failure, a look is simply taken a
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from typing import Final, TypeVar
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 from prometheus_client import Counter
 
 from skywatch.base.errors import SkywatchError
@@ -19,9 +21,12 @@ from skywatch.cluster.logs import Shard, reception_log
 from skywatch.cluster.node import Node
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import Batch
+from skywatch.core.model.model import Model
 from skywatch.core.second_look.case import encode_case
+from skywatch.core.second_look.extents import Extents
 from skywatch.core.second_look.look import take
 from skywatch.core.second_look.planning import Look, plan
+from skywatch.core.second_look.reordering import extent
 from skywatch.formats.tick import Consumed, Finding, Report
 from skywatch.history.archive.past import History
 from skywatch.history.archive.tables.frames import Aircraft
@@ -31,6 +36,7 @@ from skywatch.history.models.parts import Models
 from skywatch.live.scoring.desk import Owed, hand_in
 
 _ASK_EVERY_S: Final = 1.0
+_OLD_S: Final = 1800.0
 _ATTEMPTS: Final = 5  # to hand a report in, which outlasts a change of writer
 _T = TypeVar("_T")
 
@@ -39,59 +45,95 @@ _SECONDS = Counter("skywatch_second_look_seconds", "Time spent on second looks")
 
 
 async def take_looks(node: Node) -> None:
-    """Runs until it is cancelled."""
-    while True:
-        await asyncio.sleep(_ASK_EVERY_S)
-        layout = node.newest_layout
-        shards = shards_of(layout, layout.generation)
-        answers = await asyncio.gather(*(_ask(node, shard) for shard in shards))
-        owing = {s: o for s, o in zip(shards, answers, strict=True) if o and len(o.spans)}
-        try:
-            if owing:
-                await _settle(node, shards, owing)
-        except (SkywatchError, TimeoutError) as error:
-            node.log.warning("a second look must be taken again", cause=repr(error))
+    """Runs until it is cancelled. Old spans have a lane of their own, and hold up no new one."""
+    lanes: dict[bool, asyncio.Task[None]] = {}
+    desks = _Desks(node)
+    async with asyncio.TaskGroup() as group:
+        while True:
+            await asyncio.sleep(_ASK_EVERY_S)
+            idle = [old for old in (False, True) if old not in lanes or lanes[old].done()]
+            layout = node.newest_layout
+            shards = shards_of(layout, layout.generation)
+            answers = await desks.ask(shards) if idle else {}
+            for old in idle:
+                if owing := _of_lane(answers, old):
+                    lanes[old] = group.create_task(_Round(node, desks, owing).run(old))
 
 
-async def _ask(node: Node, shard: Shard) -> Owed | None:
-    with suppress(TimeoutError):
-        return await hand_in(node.store.bus, shard, None)
-    return None
+def _of_lane(answers: dict[Shard, Owed], old: bool) -> dict[Shard, Owed]:
+    owing = {}
+    for shard, owed in answers.items():
+        if len(spans := owed.spans[(owed.spans["since"] < owed.now - _OLD_S) == old]):
+            owing[shard] = replace(owed, spans=spans)
+    return owing
 
 
-async def _report(node: Node, shard: Shard, report: Report) -> None:
-    for _ in range(_ATTEMPTS):
-        with suppress(TimeoutError):
-            await hand_in(node.store.bus, shard, report)
-            return
-    raise TimeoutError(f"{shard.log} has no writer")
+class _Desks:
+    """A desk answers only its newest request, so the lanes take turns."""
+
+    def __init__(self, node: Node) -> None:
+        self._bus = node.store.bus
+        self._turns = defaultdict[Shard, asyncio.Lock](asyncio.Lock)
+
+    async def ask(self, shards: list[Shard]) -> dict[Shard, Owed]:
+        answers = await asyncio.gather(*(self._hand_in(shard, None) for shard in shards))
+        return {shard: owed for shard, owed in zip(shards, answers, strict=True) if owed}
+
+    async def report(self, shard: Shard, report: Report) -> None:
+        for _ in range(_ATTEMPTS):
+            if await self._hand_in(shard, report):
+                return
+        raise TimeoutError(f"{shard.log} has no writer")
+
+    async def _hand_in(self, shard: Shard, report: Report | None) -> Owed | None:
+        async with self._turns[shard]:
+            with suppress(TimeoutError):
+                return await hand_in(self._bus, shard, report)
+        return None
 
 
-async def _settle(node: Node, shards: list[Shard], owing: dict[Shard, Owed]) -> None:
-    """One look serves all the shards, since their aircraft share hearers."""
-    calibration = max(owed.calibration for owed in owing.values())
-    model = await Models(node.store).at(calibration)
-    for look in plan(join([owed.spans for owed in owing.values()])):
+class _Round:
+    """The looks that are owed at one time. Each serves all the shards, since they share hearers."""
+
+    def __init__(self, node: Node, desks: _Desks, owing: dict[Shard, Owed]) -> None:
+        self._node, self._desks, self._owing = node, desks, owing
+        self._models, self._extents = Models(node.store), defaultdict[int, Extents](Extents)
+
+    async def run(self, old: bool) -> None:
+        for look in plan(join([owed.spans for owed in self._owing.values()])):
+            try:
+                await self._take(look)
+            except (SkywatchError, TimeoutError) as error:
+                self._node.log.warning("a second look must be taken again", cause=repr(error))
+            if not old and look.until < self._node.now() - _OLD_S:
+                return  # the rest is now the other lane's
+
+    async def _take(self, look: Look) -> None:
+        node, owing, report = self._node, self._owing, self._desks.report
         began, found = node.now(), 0
+        calibration = max(owed.calibration for owed in owing.values())
+        model = await self._models.at(calibration)
         node.log.info("looking again", since=look.since, aircraft=len(look.aircraft))
-        logged = _Logged(node, look)
+        logged = _Logged(node, look, model, self._extents)
         await logged.locate(owing)
         async for alert, case in take(look, logged, model):
             finding = Finding(alert, calibration, logged.entries, encode_case(case))
-            (index,) = shard_of(np.array([int(alert.aircraft, 16)]), len(shards))
-            await _report(node, shards[index], Report(findings=[finding]))
+            for shard, owed in owing.items():
+                if int(alert.aircraft, 16) in owed.spans["aircraft"]:
+                    await report(shard, Report(findings=[finding]))
             found += 1
+        done = (report(s, Report([], o.now, look.taken(o.spans))) for s, o in owing.items())
+        await asyncio.gather(*done)
         _LOOKS.inc()
         _SECONDS.inc(max(node.now() - began, 0.0))
         node.log.info("looked again", span_s=look.until - look.since, found=found)
-    await asyncio.gather(*(_report(node, s, Report(looked=o.now)) for s, o in owing.items()))
 
 
 class _Logged:
     """The logs and the archive, as a look reads them."""
 
-    def __init__(self, node: Node, look: Look) -> None:
-        self._node, self._since = node, look.since
+    def __init__(self, node: Node, look: Look, model: Model, extents: dict[int, Extents]) -> None:
+        self._node, self._look, self._model, self._extents = node, look, model, extents
         self._history = History(node.config, node.store, node.registry)  # caches end with the look
         self.entries: dict[int, tuple[int, int]] = {}  # by ingest node: the first and the last
 
@@ -109,10 +151,15 @@ class _Logged:
     async def batches(self, aircraft: Aircraft) -> AsyncIterator[Batch]:
         for ingest, (first, last) in self.entries.items():
             log = await self._history.log(reception_log(ingest))
-            async for batch in log.batches(first, last, aircraft):
-                yield batch
-                await self._node.way.give()
-                await asyncio.sleep(0)  # the learner's duty must go on beating
+            extents = self._extents[ingest]
+            for number, end in extents.runs(first, last, self._look):
+                async for batch in log.batches(number, end, aircraft):
+                    if aircraft is None:
+                        extents.note(number, *extent(batch, self._model))
+                        number += 1
+                    yield batch
+                    await self._node.way.give()
+                    await asyncio.sleep(0)  # the learner's duty must go on beating
 
     async def verdicts(self, aircraft: frozenset[int]) -> pa.Table:
         tables = [ticks_table([])]
@@ -133,4 +180,4 @@ class _Logged:
 
     async def _first_tick(self, shard: Shard) -> int:
         log = await self._history.log(shard.log)
-        return await log.first_where(lambda summary: summary.progress.now >= self._since)
+        return await log.first_where(lambda summary: summary.progress.now >= self._look.since)

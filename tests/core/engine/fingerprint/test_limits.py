@@ -5,7 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 
-from benchmarks.fingerprint_odds import dragged
+from benchmarks.fingerprint_odds import dragged, shaded
 from tests.support import skies as h
 
 
@@ -35,26 +35,21 @@ def test_at_most_1_in_10000_is_clean_once_dragged_100_km_out():
     assert len(far) > 5000 and 10_000 * len(h.clean(far)) <= len(far)
 
 
-@cache
-def alerts_in_a_shade():
-    sky = h.Sky(2, 400)
-    for receiver in sky.add_receivers(20, 60):
-        receiver.east_loss_db = 12
+@pytest.mark.parametrize(("seed", "half_km"), [(2, 60), (4, 250)], ids=["city", "region"])
+def test_antennas_that_are_all_shaded_on_one_side_open_no_incident(seed, half_km):
+    sky = shaded(seed, 12, half_km, victims=0)
     sky.remove_clocks()
-    honest = sky.add_traffic(80, 220)
     result = h.score(sky)
-    h.require_working(result, honest, share=0.05)
-    return result.alerts
+    h.require_working(result, sky.flights, share=0.05)
+    assert not result.alerts
 
 
-def test_antennas_that_are_all_shaded_on_one_side_confirm_no_incident():
-    alerts = alerts_in_a_shade()
-    assert all(a["confidence"] == "unconfirmed" and "shaded" in a["evidence"] for a in alerts)
-
-
-@pytest.mark.xfail(reason="shaded-antennas-convict", strict=True)
-def test_antennas_that_are_all_shaded_on_one_side_open_no_incident():
-    assert not alerts_in_a_shade()
+@pytest.mark.parametrize("world", [(8, 12, 60, 200), (116, 12, 60, 200), (107, 20, 120, 105)])
+def test_an_aircraft_in_a_shade_does_not_pass_for_a_far_one_nor_the_reverse(world):
+    sky = shaded(*world)
+    sky.remove_clocks()
+    far = [row for row in h.score(sky).verdicts if row["sent"].error_km >= 100]
+    assert len(far) > 5000 and not h.clean(far)
 
 
 def test_transmitters_up_to_22_db_weak_open_no_incident():

@@ -123,17 +123,21 @@ def test_a_list_of_near_images_is_named_and_accuses_nobody(centre, cause):
     assert_named(slipped(centre, 20, 60), cause)
 
 
-def test_without_clocks_it_may_be_a_spoof_towards_the_image_and_confirms_no_incident():
-    sky = slipped((52.0, -4.0), 20, 60)
+@pytest.mark.parametrize(
+    ("centre", "cause"),
+    [((52.0, -4.0), "wrong sign"), ((52.0, -1.3), "wrong sign"), ((30.0, 31.6), "swapped")],
+)
+def test_without_clocks_their_levels_name_them(centre, cause):
+    sky = slipped(centre, 20, 60)
     sky.remove_clocks()
-    assert {alert["confidence"] for alert in h.score(sky).alerts} == {"unconfirmed"}
+    result = h.score(sky)
+    assert not result.alerts and cause in " ".join(result.output.split())
 
 
-@pytest.mark.xfail(reason="near-images-convict", strict=True)
-def test_without_clocks_a_list_that_lacks_its_signs_opens_no_incident():
-    sky = slipped((52.0, -4.0), 20, 60)
+def test_sound_sites_whose_traffic_is_all_over_their_images_stay_in_use_without_clocks():
+    sky = early_spoof((51.0, 1.2), (-400, 0), honest=40)
     sky.remove_clocks()
-    assert not h.score(sky).alerts
+    assert_all_alerted(sky)
 
 
 @pytest.mark.parametrize("count", [3, 6])

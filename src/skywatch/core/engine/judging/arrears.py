@@ -4,7 +4,7 @@
 | --- | --- |
 | gathers | copies of it come too late to be evidence, from two or more hearers |
 | is owed | they have stopped coming, and its verdicts did not check the aircraft finely anyway |
-| is done with | a look has been taken, or none has for half an hour |
+| is done with | looks have covered it, or it has waited for a day |
 
 One stalled feed is no worse than one missing receiver, so it costs no look.
 """
@@ -23,9 +23,9 @@ from skywatch.core.engine.sequencing.records import NONE
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY
 
-OLDEST_S: Final = 3600.0
-"""No look is owed for what was sent longer ago. Each reads all that has been recorded since."""
-LAPSES_S: Final = 1800.0
+OLDEST_S: Final = 86_400.0
+"""No look is owed for what was sent longer ago. No flight lasts so long."""
+LAPSES_S: Final = 86_400.0
 
 _QUIET_S: Final = 4.0  # after the last late copy; by then its neighbours have their verdicts
 _GATHERS_S: Final = 30.0  # at most, since a choked feed never stops being late
@@ -58,18 +58,15 @@ def note(fleet: Rows[Aircraft], receptions: Array, slots: Array, now: float) -> 
 
 
 @kernel
-def advance(sky: Sky, now: float, looked: float, work: Work) -> tuple[float, float]:
-    """Move every span on. Those that were owed at the time `looked` are done with.
-
-    Returns when that is next needed, and from when a look is worth taking.
-    """
+def advance(sky: Sky, now: float, work: Work) -> tuple[float, float]:
+    """Move every span on. Returns when to do so next, and from when a look is worth taking."""
     due = owed_at = math.inf
     gathering = False
     for slot, aircraft in enumerate(sky.aircraft):
         arrears = aircraft.arrears
         if sky.addresses[slot] == NONE:
             continue
-        if arrears.owed_at <= looked or arrears.lapses <= now:
+        if arrears.owed_since >= arrears.owed_until or arrears.owed_at + LAPSES_S <= now:
             arrears.owed_at = 0.0
         if arrears.began and not arrears.owed_at:
             ends = min(arrears.grew + _QUIET_S, arrears.began + _GATHERS_S)
@@ -78,7 +75,7 @@ def advance(sky: Sky, now: float, looked: float, work: Work) -> tuple[float, flo
             else:
                 due, gathering = min(due, ends), True
         if arrears.owed_at:
-            due, owed_at = min(due, arrears.lapses), min(owed_at, arrears.owed_at)
+            due, owed_at = min(due, arrears.owed_at + LAPSES_S), min(owed_at, arrears.owed_at)
     return due, owed_at + _AWAITS_OTHERS_S * gathering
 
 
@@ -100,7 +97,7 @@ def _owe(aircraft: Aircraft, since: float, until: float, now: float) -> None:
     arrears = aircraft.arrears
     if until - since > GLITCH_S:
         arrears.owed_since = arrears.owed_since if arrears.owed_at else since
-        arrears.owed_until, arrears.owed_at, arrears.lapses = until, now, now + LAPSES_S
+        arrears.owed_until, arrears.owed_at = until, now
 
 
 @inner

@@ -18,6 +18,7 @@ from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Claim, Copy
 from skywatch.core.engine.judging import kinematics, standing
 from skywatch.core.engine.judging.context import Tick, Work
+from skywatch.core.engine.judging.fingerprint import tally, voice
 from skywatch.core.engine.judging.fingerprint.jump import compare
 from skywatch.core.engine.judging.fingerprint.rivals import LONG_JUMP_KM
 from skywatch.core.engine.judging.reasons import Reason, confirms
@@ -36,6 +37,7 @@ from skywatch.core.engine.sequencing.position.tracks import (
 )
 from skywatch.core.engine.sequencing.records import ADRIFT_S, NONE, Message, is_adrift
 from skywatch.core.intake.records import BACKLOG
+from skywatch.core.model.cells import WINDOW
 
 OUTLAST_GLITCH = 4  # positions go out at least 0.4 s apart, so this many span over a second
 GLITCH_S = 1.25  # a second, and the most that three messages can span beyond it
@@ -107,6 +109,8 @@ def test(
     timed = unfit = compared = kept = 0
     total_chi2 = most_chi2 = total_llr = 0.0
     rivals.begin(work.debts)
+    since_jump, crowd = tick.scratch.tally[0], tick.crowd
+    tally.begin(since_jump, near.began)
     for place in range(count):
         message = sky.messages[work.open[place]]
         time, here = message.claim.time, decode_on(near, message.body)[2]
@@ -122,8 +126,10 @@ def test(
         if comparable and witnesses >= 2 and _is_dated(message, sky.copies, tick.feeds):
             heard, there = work.heard[:witnesses], motion.predict(old.motion, time)
             height_km = 1e-3 * max(near.alt_m, old.alt_m)  # a lower one may be false too
-            total_llr += compare(heard, here, there, height_km, tick.crowd, tick.scratch)
+            total_llr += compare(heard, here, there, height_km, crowd, tick.scratch)
             compared, kept = compared + 1, kept | _kept_hearers(old, heard)
+            if compared <= WINDOW:
+                tally.add(since_jump, message.claim, heard, witnesses, crowd.masts, crowd.radios)
     reason = Reason.NONE.value
     if decoded and total_chi2 < -_TOTAL_CHI2:  # a spoof has ended, whoever fails to time it later
         near.leap_m = 0.0
@@ -138,7 +144,8 @@ def test(
             missed = old.well_heard > _WELL_HEARD or _are_two(kept)  # or it may just be unheard
             soon = near.began - old.motion.time < _TESTED_S
             unbroken = (missed and soon) or standing.is_crawling(near)
-            if total_llr > (NOT_AGAINST if unbroken else FAVOURED) * compared:
+            twin = voice.is_another(old.fingerprint.tally, since_jump, crowd)
+            if total_llr > (NOT_AGAINST if unbroken else FAVOURED) * compared and not twin:
                 reason = Reason.JUMP.value
     # Among messages that fit neither place, such as a twin's, one pair of clocks may fit by chance.
     if (
@@ -246,8 +253,10 @@ def _is_one_flight(aircraft: Aircraft, old: Track, new: Track, message: Message,
     if new.leap_m < _PLAIN_LEAP_M or not witnessed or gap_s < 0.0:
         return False
     ahead = kinematics.cosine_ahead(old, new)
-    dated = message.clocked or (flickering and abs(ahead) < _IN_LINE)  # a backlog would be in line
-    paced = (1 if dated else OUTLAST_GLITCH) + _BEHIND * (ahead < -_IN_LINE)
+    paced = (1 if message.clocked else OUTLAST_GLITCH) + _BEHIND * (ahead < -_IN_LINE)
+    # A backlog would be in line, and no one feed takes turns between old places and new.
+    if flickering and (abs(ahead) < _IN_LINE or _are_two(kept)):
+        paced = 1
     if not kinematics.is_steady(new, paced):
         return False
     level = kinematics.is_level(new.alt_m - old.alt_m, new.motion.time - old.motion.time)

@@ -137,7 +137,6 @@ class Arrears(Row):
     owed_at: Float64  # the engine's time when a span became owed; 0 if none is
     owed_since: Float64
     owed_until: Float64
-    lapses: Float64  # the aircraft keeps its slot until then, for what the look may find
 
 
 class Sighted(Row):

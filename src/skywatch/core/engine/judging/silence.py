@@ -26,6 +26,7 @@ ON_ITS_WAY_S: Final = 0.6
 may have waited for another node's receipt, or its log may have been passed over."""
 
 _TRACKS_KEPT_S = 180.0
+_AWAITS_LOOK_S = 60.0  # at a time
 
 
 @inner
@@ -61,8 +62,9 @@ def mind(sky: Sky, slot: int, now: float, work: Work, out: Output) -> float:
     if aircraft.open:
         return math.inf
     remembered_until = max(aircraft.last_judged + chains.KEPT_S, aircraft.registered_until)
-    remembered_until = max(remembered_until, aircraft.arrears.lapses)
     if now < remembered_until:
         return remembered_until
+    if aircraft.arrears.owed_at:
+        return now + _AWAITS_LOOK_S
     chains.forget(sky, aircraft)
     return GONE

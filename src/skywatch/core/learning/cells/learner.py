@@ -20,6 +20,7 @@ from skywatch.core.learning.cells import experience as sums
 from skywatch.core.learning.cells.lasting import SOON_S, Lasting
 from skywatch.core.learning.cells.margins import Margins
 from skywatch.core.learning.cells.reach import shares_by_ring
+from skywatch.core.learning.cells.shades import Shades
 from skywatch.core.learning.cells.sight import chance_of_sight
 from skywatch.core.learning.testimony import testify
 from skywatch.core.model import cells as grid
@@ -48,7 +49,7 @@ class CellLearner:
         self._age_s = 1200.0 if cells.outcomes.any() else 0.0
         self._published: float | None = None
         self._deaf_s = np.zeros(len(self._experience))
-        self._margins = Margins()
+        self._margins, self._shades = Margins(), Shades()
         self._lasting = Lasting(float(cells.lasting[0]))
         self._sooner = Lasting(float(cells.lasting[-1]), SOON_S)
         self._fresh: list[Array] = []
@@ -76,7 +77,10 @@ class CellLearner:
         model, spans = self._latest
         cells = self._cells
         crowd = crowd_of(model)._replace(
-            coverage=cells.coverage, log_odds=cells.log_odds, curve_db=cells.curve_db
+            coverage=cells.coverage,
+            log_odds=cells.log_odds,
+            curve_db=cells.curve_db,
+            stretch=cells.stretch,
         )
         self._forget(elapsed_s, crowd.radios)
         curve = np.zeros((2, grid.RINGS))
@@ -93,18 +97,23 @@ class CellLearner:
             sums.to_bytes(self._experience),
             self._outcomes.astype(np.float32),
             np.array([self._lasting.foreseen(self._sooner), self._sooner.share], np.float32),
+            self._shades.learn(crowd, model.sites.places, elapsed_s, self._kept(elapsed_s) ** 2),
         )
         return self._cells
 
     def _forget(self, elapsed_s: float, radios: Array) -> None:
         self._age_s += elapsed_s
         early = 1 - elapsed_s / (self._age_s + 1)
-        sums.fade(self._experience, early if self._age_s < 300 else 1.0)
+        sums.fade(self._experience, self._kept(elapsed_s))
         self._outcomes *= min(early**2, 1 - elapsed_s / _TABLE_MEMORY_S)
         deaf = np.flatnonzero(radios["state"] == RadioState.DEAF)
         deaf_s, self._deaf_s = self._deaf_s, np.zeros_like(self._deaf_s)
         self._deaf_s[deaf] = deaf_s[deaf] + elapsed_s
         self._experience[self._deaf_s > _RELEARN_DEAF_S] = 0
+
+    def _kept(self, elapsed_s: float) -> float:
+        """Of sums that leaned on the first, rough models."""
+        return 1 - elapsed_s / (self._age_s + 1) if self._age_s < 300 else 1.0
 
     def _released(self, fresh: Array) -> Array:
         """The tallies whose probation ends well. A doubt drops all of an aircraft's."""
@@ -126,6 +135,7 @@ class CellLearner:
         sums.add_ranges(self._experience, rows, self._cells)
         rows = rows.compress(~np.isnan(rows["excess_db"]) & (rows["band"] >= 0))
         sums.add_scatter(self._experience, rows)
+        self._shades.add(rows)
         for lasting in (self._lasting, self._sooner):
             lasting.add(rows, self._cells.coverage["level_spread_db"])
         sums.add(curve[0], (rows["ring"],), rows["weight"] * rows["excess_db"].clip(-12, 12))

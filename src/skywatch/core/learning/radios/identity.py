@@ -15,16 +15,18 @@ from skywatch.base.cache import LINE, offset_of, prefetch
 from skywatch.base.geo import EQUATOR_RADIUS_M, Point, distance_m, dot
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine.copies import DOUBLED
+from skywatch.core.engine.judging.fingerprint.tally import LEVEL_DB
 from skywatch.core.engine.samples import DOUBTED
 from skywatch.core.learning.ahead import soon_after
 from skywatch.core.learning.clocks.tracks import rounding_m2
+from skywatch.core.learning.radios import nearness
+from skywatch.core.learning.radios.nearness import NEARNESS, NO_SLIP, SLIPS
 from skywatch.core.learning.radios.trials import CASE, FAR_APART_M, Finding
 from skywatch.core.model.radios import RadioState
 from skywatch.core.model.sites import make_sites
 from skywatch.core.model.zones import NO_ZONE, ZoneKind, zone_at
 
-_SLIPS: Final = 7  # ways to write a site wrongly: exchanged or not, and with either sign of each
-_EXCHANGED: Final = 3  # the first of them in which it is
+_EXCHANGED: Final = 3  # the first of the slips in which the coordinates are
 _SLIP_SURE, _SLIP_MOST = 3.0, 12.0
 _NEARER_SLIP: Final = 0.25  # still for the listed site, whose traffic may all be on one side
 _SAME_M: Final = 5e3  # such a slip is left to the clocks' fit of the site
@@ -37,7 +39,8 @@ _FLYING_M_S: Final = 30.0  # a slower aircraft may send the same bytes twice
 IDENTITY: Final = np.dtype(
     [
         ("trial", CASE),
-        ("meant", "f8", (_SLIPS, 3)),  # the sites that a slip of the pen would turn into its own
+        ("nearness", NEARNESS),
+        ("meant", "f8", (SLIPS, 3)),  # the sites that a slip of the pen would turn into its own
         ("reach_m", "f8"),  # what the site's height adds to the horizon
         ("counted", "i8"),  # a bit for each aircraft that has lately spoken to the site
         ("counted_at", "f8"),
@@ -79,6 +82,7 @@ def start(places: Array, radios: Array) -> Array:
     slipped = np.isin(radios["state"], (RadioState.SWAPPED, RadioState.MIRRORED))
     trusted = radios["state"] == RadioState.TRUSTED
     rows["slip_case"] = _SLIP_SURE * slipped - _SLIP_MOST * trusted
+    rows["nearness"]["settled"] = trusted
     kind = np.where(nearest < _EXCHANGED, RadioState.MIRRORED, RadioState.SWAPPED)
     rows["slip_state"] = np.where(slipped, radios["state"], kind)
     return rows
@@ -101,6 +105,8 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
             row = rows[copy.receiver]
             if len(own) <= _MOST_COMPARED:
                 _compare_copies(row, copy, own)
+            if copy.signal and not row.nearness.settled:
+                _compare_levels(row, message, LEVEL_DB[copy.signal])
             if row.slip_case <= -_SLIP_MOST:  # settled for good, since a row's site never changes
                 continue
             if abs(message.time - row.counted_at) > _RECOUNT_S:
@@ -128,6 +134,18 @@ def _note_doubles(rows: Array, message: Record, copies: Array) -> None:
 
 
 @inner
+def _compare_levels(row: Record, message: Record, level_db: float) -> None:
+    if nearness.is_new(row.nearness, message.aircraft, message.time):
+        claim = float(message.x), float(message.y), float(message.z)
+        nearness.add(row.nearness, level_db, claim, _reach_m(row, claim), _listed(row), row.meant)
+
+
+@inner
+def _reach_m(row: Record, claim: Point) -> float:
+    return float(row.reach_m + 4120.0 * math.sqrt(max(_height_m(claim), 300.0)))
+
+
+@inner
 def _compare_sites(row: Record, message: Record, zones: Array, rows: Array, copies: Array) -> None:
     """An aircraft speaks for another site only if it is out of reach of the listed one.
 
@@ -138,11 +156,11 @@ def _compare_sites(row: Record, message: Record, zones: Array, rows: Array, copi
     claim = float(message.x), float(message.y), float(message.z)
     listed = _listed(row)
     slip = 0
-    for other in range(1, _SLIPS):
+    for other in range(1, SLIPS):
         if distance_m(claim, _meant(row, other)) < distance_m(claim, _meant(row, slip)):
             slip = other
     meant = _meant(row, slip)
-    reach_m = row.reach_m + 4120.0 * math.sqrt(max(_height_m(claim), 300.0))
+    reach_m = _reach_m(row, claim)
     listed_m, meant_m = distance_m(claim, listed), distance_m(claim, meant)
     apart_m = distance_m(listed, meant)
     if meant_m < reach_m and apart_m > _SAME_M:
@@ -242,7 +260,13 @@ def _has_slipped(row: Record) -> bool:
     near = distance_m(_listed(row), _image(row)) < FAR_APART_M and row.changes < 2
     sure = finding in (Finding.IMAGE.value, Finding.SHIFTED.value)
     tried = sure or (near and finding != Finding.NONE.value)
-    row.accused = not tried and row.slip_case >= _SLIP_SURE * _bar(row, row.slip_state)
+    bar = _bar(row, row.slip_state)
+    row.accused = not tried and row.slip_case >= _SLIP_SURE * bar
+    if not (row.accused or row.nearness.settled) and finding == Finding.NONE.value:
+        slip = nearness.slip_of(row.nearness, bar)
+        if slip != NO_SLIP:
+            row.accused = True
+            _call_trial(row, slip)
     return bool(finding == Finding.IMAGE.value or (row.accused and not row.loud_as_listed))
 
 

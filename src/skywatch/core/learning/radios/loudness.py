@@ -15,12 +15,12 @@ from skywatch.core.engine.judging.fingerprint.tally import LEVEL_DB
 from skywatch.core.engine.samples import Samples
 from skywatch.core.learning.clocks.sites.frames import shifts_to
 from skywatch.core.learning.clocks.tracks import points
+from skywatch.core.learning.radios.nearness import OVERHEAD_M
 
 _ROUNDS: Final = 5  # of a hearing
 _MOST_HEARINGS: Final = 12  # of a receiver, or chance would clear it in the end
 _MOST_MESSAGES, _MOST_MEMBERS = 96, 24
 _FEWEST_MEMBERS, _FEWEST_AIRCRAFT = 8, 8
-_OVERHEAD_M: Final = 15e3  # an aircraft gets no louder within this
 _HORIZON_M: Final = 350e3
 _STEPS_M: Final = np.arange(-300e3, 301e3, 50e3)
 _MIDDLES_M: Final = (_STEPS_M + 1j * _STEPS_M[:, None]).ravel()  # of the traffic, from the sites'
@@ -124,7 +124,7 @@ def _lead(levels_db: Array, guesses: Array, slips: int, repeats: float) -> float
 
 def _nearness(places_m: Array, sites: Array) -> Array:
     ranges_m = np.abs(places_m[..., None] - _flat_m(sites, sites))
-    return np.asarray(-np.log(ranges_m**2 + _OVERHEAD_M**2))
+    return np.asarray(-np.log(ranges_m**2 + OVERHEAD_M**2))
 
 
 def _flat_m(places: Array, sites: Array) -> Array:

@@ -59,6 +59,7 @@ class Crowd(NamedTuple):
     coverage: Array  # COVERAGE
     log_odds: Array
     curve_db: Array
+    stretch: Array
     margin: float
     lasting: float
     least_lasting: float  # a young network's `lasting` is a guess, which this may show too high
@@ -85,6 +86,7 @@ def crowd_of(model: ModelParts) -> Crowd:
         cells.coverage,
         cells.log_odds,
         cells.curve_db,
+        cells.stretch,
         float(cells.margin[0]),
         float(cells.lasting[0]),
         float(cells.lasting.min()),

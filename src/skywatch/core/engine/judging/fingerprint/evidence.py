@@ -16,8 +16,10 @@ from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.judging.fingerprint import rivals
 from skywatch.core.engine.judging.fingerprint.crowd import Crowd
 from skywatch.core.engine.judging.fingerprint.likelihood import aim, fit, fit_rivals
-from skywatch.core.engine.judging.fingerprint.locate import locate, put
+from skywatch.core.engine.judging.fingerprint.link import decades
+from skywatch.core.engine.judging.fingerprint.locate import locate, put, search
 from skywatch.core.engine.judging.fingerprint.panel import (
+    LEVEL,
     Scratch,
     Witness,
     centre_of_hearers,
@@ -54,11 +56,18 @@ _MARGIN_IF_UNEXPLAINED: Final = 6.0
 
 _DOUBT: Final = 4.0
 _MOST_ABSENT: Final = 1.0
+_LOUD_KM: Final = 70.0
+_AMONG_SPREADS: Final = 1.5  # from the hearers' centre, within which they stand on all sides
 
 _DUCT_M: Final = 1.2e6  # the longest
 _DUCTED_FIT: Final = -3.5
 """Nats for each hearer. A spoofed aircraft is heard as any other is, and so fits its true place far
 better than this. A duct picks its own hearers, and fits no place."""
+_ON_THE_WAY_M, _ON_THE_WAY_FIT = 20e3, -2.9
+"""A duct that reaches only the nearest receivers half fits a place between them and the claim."""
+_LOW_HEIGHTS_KM: Final = (0.4, 1.5)  # at which it may be, whatever it claims
+_EXTRA_IF_LOW: Final = 1.0  # since a low place explains a duct's silent receivers too
+_FIT_RENEWED: Final = 0.3
 
 
 class Finding(Row):
@@ -82,6 +91,7 @@ class Fingerprint(Row):
     finding: Finding
     heightless: bool  # no message of the tally gave an altitude
     untaught: bool  # the last tally's hearers had learned nothing
+    fit: Float32  # by how much its best place has lately fitted better than a duct's would
     tally: Tally
     rivals: Rivals
 
@@ -101,7 +111,7 @@ def note_jump(state: Fingerprint, here: Point, there: Point) -> None:
 @inner
 def inherit(state: Fingerprint, old: Fingerprint) -> None:
     """Carry a track's sums over a gap. It takes a new tally to draw a conclusion from them."""
-    state.rivals = old.rivals
+    state.rivals, state.fit = old.rivals, old.fit
     state.finding.time, state.finding.doubt = old.finding.time, old.finding.doubt
 
 
@@ -206,18 +216,27 @@ def _weigh(
         state.rivals, finding.strength, panel[:hearers], spread_km, height_km
     )
     finding.doubt = finding.suspect or finding.strength > _DOUBT
+    loud = _is_loud(panel[:hearers], crowd)
     if finding.suspect or unlocated:
+        may_be_ducted = _may_be_ducted(state, panel[:hearers], distance_m(claim, centre))
         true, true_km, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)
         finding.true_lat, finding.true_lon = to_lat_lon(true)
-        if finding.suspect and _may_be_ducted(state, distance_m(claim, centre)):
+        if finding.suspect and may_be_ducted and not loud:
             put(scratch.places[0], true, 0.0, 0.0)
             fit(scratch, hearers, size, 1, true_km, aim(panel, size, true, true_km, crowd), crowd)
-            finding.suspect = scratch.places[0].fit > _DUCTED_FIT * hearers
+            nearer_m = distance_m(claim, centre) - distance_m(claim, true)
+            best = scratch.places[0].fit
+            for low_km in _LOW_HEIGHTS_KM:
+                low = search(scratch, hearers, size, centre, low_km, crowd)[2]
+                best = max(best, low - _EXTRA_IF_LOW * hearers)
+            finding.suspect = _fits_a_place(state, best / hearers, nearer_m)
     elif not (finding.doubt or state.heightless or _is_outnumbered(panel[:size], hearers)):
         lacking = max(_WELL_HEARD_COPIES - copies_per_message(tally), 0.0)
         needed = crowd.margin + _MARGIN_PER_COPY * lacking
         needed += _MARGIN_IF_UNEXPLAINED * state.rivals.unexplained
-        if hearers >= 3 and not state.untaught and tally.margin > needed:
+        among_them = loud and distance_m(claim, centre) < 1e3 * _AMONG_SPREADS * spread_km
+        blind = state.untaught or (_is_shaded(panel[:hearers], crowd) and not among_them)
+        if hearers >= 3 and not blind and tally.margin > needed:
             finding.resolution_km = rivals.ruled_out_km(
                 state.rivals, crowd.lasting, crowd.least_lasting
             )
@@ -230,6 +249,37 @@ def _is_untaught(hearers: Rows[Witness], crowd: Crowd) -> bool:
     for witness in hearers:
         taught += witness.trusted or not math.isnan(crowd.radios[witness.receiver].gain_db)
     return 2 * taught < len(hearers)
+
+
+@inner
+def _is_loud(hearers: Rows[Witness], crowd: Crowd) -> bool:
+    """Whether two sites hear it as only a near aircraft is heard. No shade or duct does that."""
+    sites = 0.0
+    for witness in hearers:
+        radio = crowd.radios[witness.receiver]
+        km = _LOUD_KM * _least_stretch(witness.receiver, crowd)
+        near_db = radio.gain_db - radio.slope_db * decades(km)
+        sites += witness.say * (witness.reading[LEVEL] > near_db)
+    return sites > 1.5
+
+
+@inner
+def _is_shaded(hearers: Rows[Witness], crowd: Crowd) -> bool:
+    """To them, a far aircraft in the open sounds like a near one in the shade, between rivals."""
+    shaded = 0
+    for witness in hearers:
+        shaded += _least_stretch(witness.receiver, crowd) < 1.0
+    return 2 * shaded > len(hearers)
+
+
+@inner
+def _least_stretch(receiver: int, crowd: Crowd) -> float:
+    """That of its open side."""
+    least = 1.0
+    if receiver < len(crowd.stretch):
+        for stretch in crowd.stretch[receiver]:
+            least = min(least, stretch)
+    return least
 
 
 @inner
@@ -259,9 +309,20 @@ def _is_outnumbered(panel: Rows[Witness], hearers: int) -> bool:
 
 
 @inner
-def _may_be_ducted(state: Fingerprint, from_hearers_m: float) -> bool:
-    beyond_horizon = 2 * state.finding.unexpected > state.finding.witnesses
-    return beyond_horizon and from_hearers_m < _DUCT_M and not rivals.has_jumped(state.rivals)
+def _may_be_ducted(state: Fingerprint, hearers: Rows[Witness], from_hearers_m: float) -> bool:
+    beyond_horizon = 0
+    for witness in hearers:
+        beyond_horizon += witness.band <= 0 or witness.sight <= 1
+    in_duct = 2 * beyond_horizon > len(hearers) and from_hearers_m < _DUCT_M
+    return in_duct and not rivals.has_jumped(state.rivals)
+
+
+@inner
+def _fits_a_place(state: Fingerprint, best_fit: float, nearer_claim_m: float) -> bool:
+    """By the mean of its latest tallies, since one of a duct's many will fit by chance."""
+    spare = best_fit - (_ON_THE_WAY_FIT if nearer_claim_m > _ON_THE_WAY_M else _DUCTED_FIT)
+    state.fit += (spare - state.fit) * (_FIT_RENEWED if state.fit else 1.0)
+    return state.fit > 0.0
 
 
 @inner

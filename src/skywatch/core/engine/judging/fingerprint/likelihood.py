@@ -49,6 +49,8 @@ def aim(panel: Rows[Witness], size: int, point: Point, height_km: float, crowd: 
         witness.band, witness.sector = band_of(mast, witness.km, height_km), sector_of(mast, point)
         sight = crowd.coverage[witness.receiver].sight[witness.sector, witness.band]
         witness.sight = sight if witness.band >= 0 else 0
+        if witness.receiver < len(crowd.stretch):
+            witness.km *= crowd.stretch[witness.receiver, witness.sector]
     shift, best = 0, -np.inf
     for power in range(len(_POWER_SHIFTS)):
         total = _POWER_LOG_PRIOR[power]
@@ -135,6 +137,9 @@ def _survey(scratch: Scratch, size: int, count: int, height_km: float, crowd: Cr
             band = link.BAND[survey.elevation[index]]
             sight = coverage.sight[link.SECTOR[survey.bearing[index]], max(band, 0)]
             witness.sights[index] = sight * (band >= 0)
+        for index in range(count * (witness.receiver < len(crowd.stretch))):
+            sector = link.SECTOR[survey.bearing[index]]
+            witness.kms[index] *= crowd.stretch[witness.receiver, sector]
         if witness.heard:
             _compare_readings(witness, survey, count, crowd)
 

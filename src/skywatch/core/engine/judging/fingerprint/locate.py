@@ -33,16 +33,16 @@ def locate(
     scratch: Scratch, hearers: int, size: int, near: Point, height_km: float, crowd: Crowd
 ) -> tuple[Point, float, float]:
     """The likely place, its height and a 95% radius, in km. A low height may be false too."""
-    place, radius_km, best = _search(scratch, hearers, size, near, height_km, crowd)
+    place, radius_km, best = search(scratch, hearers, size, near, height_km, crowd)
     if height_km < _LOW_KM:
-        high, high_radius_km, high_best = _search(scratch, hearers, size, near, _CRUISE_KM, crowd)
+        high, high_radius_km, high_best = search(scratch, hearers, size, near, _CRUISE_KM, crowd)
         if high_best > best + _FALSE_HEIGHT:
             return high, _CRUISE_KM, high_radius_km
     return place, height_km, radius_km
 
 
 @inner
-def _search(
+def search(
     scratch: Scratch, hearers: int, size: int, near: Point, height_km: float, crowd: Crowd
 ) -> tuple[Point, float, float]:
     """The mean of the likely places on ever finer grids, its radius, and the best fit."""

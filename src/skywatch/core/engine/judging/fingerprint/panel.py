@@ -12,7 +12,7 @@ from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Float32, Float64, Grid, Int32, Row, Rows, UInt8, UInt32, dtype_of
 from skywatch.core.engine.judging.fingerprint.crowd import MOST_LISTED, Crowd, square_of
 from skywatch.core.engine.judging.fingerprint.link import band_of, range_km
-from skywatch.core.engine.judging.fingerprint.tally import MOST_HEARERS, Tally
+from skywatch.core.engine.judging.fingerprint.tally import MOST_HEARERS, TALLY, Tally, mean_level_db
 from skywatch.core.engine.judging.listening import Span
 from skywatch.core.engine.judging.timing.mirror import across_line
 from skywatch.core.model.cells import COVERAGE, OUTCOME_OF_COUNT, WINDOW
@@ -50,7 +50,7 @@ class Witness(Row):
         Rows[Float64], 2
     ]  # mean LEVEL in dBFS (NaN if unknown), and lateness for ORDER
     weight: Annotated[Rows[Float64], 2]  # one over each one's variance; 0 if it is of no use
-    km: Float64  # this and the next three are of the place last aimed at
+    km: Float64  # as any shade stretches it. This and the next three are of the place last aimed at
     sector: Int32
     band: Int32
     sight: Int32
@@ -96,11 +96,12 @@ class Scratch(NamedTuple):
     panel: Rows[Witness]  # hearers, then the silent
     places: Rows[Place]
     survey: Rows[Survey]
+    tally: Rows[Tally]
 
 
 def new_scratch() -> Scratch:
     panel = np.zeros(MOST_HEARERS + 2 * MOST_SILENT, WITNESS)
-    return Scratch(panel, np.zeros(MOST_PLACES, PLACE), np.zeros(1, SURVEY))
+    return Scratch(panel, np.zeros(MOST_PLACES, PLACE), np.zeros(1, SURVEY), np.zeros(1, TALLY))
 
 
 @inner
@@ -117,7 +118,7 @@ def seat_hearers(
             size += 1
             seat(witness, receiver, heard, _listened(spans[receiver], radio, tally), crowd)
             if measured and radio.steady_since < tally.start:
-                read_level(witness, tally.quarter_db[slot] / (4 * measured), measured, crowd)
+                read_level(witness, mean_level_db(tally, slot), measured, crowd)
             witness.reading[ORDER] = tally.late_ms[slot] / (1000 * heard)
             witness.weight[ORDER] = 1 / (radio.delay_spread_s * radio.delay_spread_s + 1e-6)
     return size

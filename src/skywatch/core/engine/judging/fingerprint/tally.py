@@ -99,6 +99,11 @@ def _slot(tally: Tally, receiver: int, masts: Rows[Mast]) -> int:
 
 
 @inner
+def mean_level_db(tally: Tally, slot: int) -> float:
+    return tally.quarter_db[slot] / (4 * tally.measured[slot])
+
+
+@inner
 def copies_per_message(tally: Tally) -> float:
     copies = 0
     for slot in range(tally.hearers):
