@@ -38,3 +38,38 @@ Seeds 1001 to 1200 have 1,850,070 messages. In a fifth, half or all of the count
 - **Refusing slow strangers on loops.** In seed 323 it saved 4 second verdicts, and merged 44 true sendings.
 - **Believing history's times about room.** A misdated neighbour kept out a lap that four counters showed. One counter is doubted, and two are believed.
 - **Counting every lap.** A counted lap does not extend the span of recurrence, so a backlog's laps were then dropped. A prompt lap is left to its time.
+
+## Counting every hearer
+
+**The rise, traced.** A stranger's copy was dropped without being counted, and a bit could not say which connection or counter had brought the first lap.
+So each hearer's count was one or more too low, and with no counters nothing made up for it.
+
+**The design.** A closed message now keeps eight exact *marks*: a receiver, and its counter or else its connection. They are handed to the register when the bytes get one.
+That replaced the bits and the first hearer's counter. A sending that only a time suggests is then tested against the aircraft's other messages (`returning.was_elsewhere`),
+which replaced the rule for queued counters.
+
+Each row is against the one before, on the 59 of those seeds that had faults (548,359 messages). The rules were chosen on them.
+"Merged" is sendings with no verdict of their own, and "over" is verdicts beyond the sendings. Most of both are lawful.
+
+| change | short | twice | spare repeats | unshown | merged | over |
+| --- | --- | --- | --- | --- | --- | --- |
+| 63459941 | 12 | 64 | 180 | 2,329 | 6,981 | 3,831 |
+| six marks for 80 messages | 6 | 55 | 168 | 169 | 3,333 | 4,398 |
+| other messages refute a counter's time | 8 | 47 | 35 | 171 | 3,340 | 4,010 |
+| marks last ten minutes once bytes return; a crowd refutes a proven time; [rough times outvote nothing](bugs/honest-message-outvoted.md); a fault in the worlds' truth is mended | 2 | 35 | 35 | 30 | 3,160 | 3,992 |
+| they refute times with no counter too | 2 | 23 | 35 | 46 | 4,007 | 462 |
+| a counted lap begins a span of recurrence | 2 | 35 | 35 | 22 | 3,086 | 610 |
+| a slow feed may end a loop's silence | 2 | 33 | 35 | 17 | 2,605 | 1,250 |
+
+The last two trade spare verdicts for fewer silences. The truth's fault was that bytes sent twice were given two places on a loop, though their frames got one.
+Marking receivers that are set aside, and eight for 72 messages, then took the last short ones. On all 200 seeds, which are no longer fresh:
+
+| | short | twice | spare repeats | unshown | no verdict in 2 s | outvoted | late | alerted | clean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6ec37f57 | 11 | 56 | 142 | 2,305 | 9,165 | 572 | 159,205 | 1,302 | 780,886 |
+| after | 0 | 43 | 28 | 3 | 4,106 | 105 | 163,521 | 1,301 | 780,732 |
+
+**Cost.** An aircraft's row grew by 4.2 kB, in memory and in checkpoints: about 75 MB at peak, by arithmetic. Each false address of a flood costs that too.
+
+**Not built.** Pure counting, with no times at all, would meet the promise for counters exactly. But a frozen aircraft would go silent when its best hearer lost it, until another's count had caught up.
+Refusing counters that give no lag saved one spare verdict, and was dropped.

@@ -6,7 +6,6 @@ One file for each: how it showed, its cause, and what was tried.
 
 - [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
-- [choked-feed-adds-a-repeat](choked-feed-adds-a-repeat.md): A feed on a choked line gives repeated bytes a verdict too many
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
 - [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened, and no old gaps
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
@@ -92,6 +91,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [cells-learn-one-offset](cells-learn-one-offset.md): Without clocks, one offset from the start was learned as the truth
 - [certificate-alarm-is-stale](certificate-alarm-is-stale.md): A certificate's alarm went by the one that a gateway started with
 - [checks-excuse-too-much](checks-excuse-too-much.md): Fault checks excused more than the promises do, or checked nothing
+- [choked-feed-adds-a-repeat](choked-feed-adds-a-repeat.md): A feed on a choked line gives repeated bytes a verdict too many
 - [ci-skips-real-programs](ci-skips-real-programs.md): CI skipped the tests that drive real programs
 - [circling-wrong-after-seq](circling-wrong-after-seq.md): With no counters, a circling aircraft's late verdicts were placed on the lap before
 - [clean-before-clocks](clean-before-clocks.md): After a start with no model, aircraft 110 km out were clean for 13 s
@@ -229,6 +229,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [jam-hides-lost-coverage](jam-hides-lost-coverage.md): Under a jam or a wide spoof, receivers that fell silent opened no gap
 - [jammed-aircraft-vanish](jammed-aircraft-vanish.md): Jammed aircraft vanished
 - [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius
+- [jittery-feeds-merge-repeats](jittery-feeds-merge-repeats.md): Feeds that flush slowly left repeats with no verdict
 - [joining-gives-dead-answers](joining-gives-dead-answers.md): Joining could give a dead UUID, or a link that browsers refuse
 - [jamming-outlasts-jammer](jamming-outlasts-jammer.md): Aircraft that never regained their fix kept an event open after the jammer stopped
 - [jump-with-altitude-missed](jump-with-altitude-missed.md): Without clocks, a jump that also dropped its altitude was missed or misplaced

@@ -1,6 +1,6 @@
 # A feed on a choked line gives repeated bytes a verdict too many
 
-Open. Found by our own fault check, where a machine was held to 1 Mbit/s and nine repeated positions had more verdicts than sendings.
+Cured where the aircraft's other messages are heard, and otherwise a limit. Found by our own fault check, where a machine was held to 1 Mbit/s and nine repeated positions had more verdicts than sendings.
 
 **Cause,** from five of those verdicts and the code. The feed had fallen 0.3 to 5 s behind with nothing to show it, so its copy was near no known sending.
 Since its receiver had heard the bytes before, that was believed.
@@ -17,4 +17,5 @@ with the second sending's hearers split between two. That was not traced, and ma
 
 Test: `test_a_feed_that_brings_both_sendings_late_adds_few_verdicts_and_no_alarm` in tests/core/engine/test_repeats.py. It stages both worlds, and checks that their receptions are equal.
 
-**Still open.** The copies have counters, so no spare verdict is allowed. The two worlds are equal only for one aircraft: the feed's others could show its delay, which is untried. A feed that is 0.55 s late now adds no verdict, and the test requires that. The next test asks the same at 5 s, and is expected to fail.
+**Cure.** The two worlds differ if the aircraft sent other bytes, or claimed another place, at the time that the slow copy suggests. [That now refutes it](../remembering-hearers.md#counting-every-hearer).
+The next test requires no spare verdict from a feed that is 5 s late. What remains in mixed worlds is under [clock steps](clock-step-second-seq.md).

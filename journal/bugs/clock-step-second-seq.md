@@ -30,3 +30,5 @@ themselves show the step, and loops get spare verdicts meanwhile. [Fewer do now]
 
 Tests: `test_a_clock_that_steps_back_by_one_interval_gives_no_second_verdict` and `test_a_clock_that_steps_on_adds_a_verdict_only_if_a_repeat_would_read_the_same` in tests/core/engine/test_repeats.py.
 The test after those stages the repeat, and checks that both worlds' receptions are equal.
+
+**Third fix.** The aircraft's other messages now [refute such a time](../remembering-hearers.md#counting-every-hearer). Spare repeats in 200 mixed worlds fell from 142 to 28.

@@ -26,3 +26,5 @@ Using that time only to match the copy, while its message stayed undated, gave 7
 **Open** for its other hearers, for longer laps, and for an undated receiver that has missed a lap.
 
 The run above was `tests/finds/record/stalled-laps-unjudged.py`, as of 11b6a3e0. tests/core/engine/test_recurrence.py has laps at a frozen node, and what is open as an expected failure.
+
+**Fifth fix.** [Every hearer is counted](../remembering-hearers.md#counting-every-hearer), and 200 mixed worlds have none short, from 11. Still open are a first lap of over 72 messages, a ninth prompt hearer, and the undated receiver that has missed a lap.

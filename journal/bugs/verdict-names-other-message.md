@@ -41,3 +41,5 @@ A copy of a feed that is behind now counts as undated here. The test is in tests
 **Still open.** 1 in 44,677 remains on a cluster. It is untraced. An expected failure in tests/core/engine/test_repeats.py shows one way to the same wrong answer:
 a prompt feed with no counter brings one copy of frozen bytes 2 s late, and it is named with the sending of that moment. That may not be the cluster's case.
 A prompt copy would look the same, so only naming neither is safe.
+
+Such a copy is now left unnamed if two counters date the repeat. Where none does it is still named, or every verdict on a frozen aircraft would name one reception. That is the expected failure.

@@ -25,3 +25,4 @@ A slow feed's copy of a flight that goes on is never at such a place. See [count
 Tests: tests/core/engine/test_recurrence.py, and test_returning.py for the slow feeds.
 
 **Still open.** With no fault, 7 copies in a thinly heard world with no counters (seed 401) lack even the verdict every 2 s. They are untraced. That world is an expected failure in test_recurrence.py.
+[Counting every hearer](../remembering-hearers.md#counting-every-hearer) did not cure it.

@@ -129,9 +129,23 @@ def test_a_newcomer_that_fills_in_a_track_is_outvoted_and_outvotes_nobody():
     ]
 
 
+def foretold():
+    """One feed brings the last 40 messages 6.2 s before the crowd does."""
+    return Stage().fly(0, 30, by=CROWD).fly(10, 30, by=[7], late_s=-6.2, clocked=False)
+
+
+def test_a_crowd_with_tied_counters_is_judged_though_a_feeder_has_sent_its_bytes_early():
+    stage = foretold()
+    radios = stage.model.radios
+    radios["zero"][CROWD], radios["zero_ends"][CROWD] = T0 - 1000, T0 + 100
+    assert {v["frame"][8:22] for v in stage.run() if v["verdict"] == "clean"} >= {
+        *stage.frames[20:]
+    }
+
+
 @pytest.mark.xfail(reason="guessed-bytes-outvote", strict=True, raises=AssertionError)
 def test_a_feeder_that_sends_the_true_bytes_early_gets_no_true_message_outvoted():
-    stage = Stage().fly(0, 30, by=CROWD).fly(10, 30, by=[7], late_s=-6.2, clocked=False)
+    stage = foretold()
     assert {v["frame"][8:22] for v in stage.run() if v["verdict"] == "clean"} >= {
         *stage.frames[20:]
     }

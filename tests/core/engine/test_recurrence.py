@@ -10,7 +10,7 @@ from skywatch.core.intake.records import BACKLOG
 from tests.core.engine.failures import frozen, healthy, known_newcomer, newcomer, run
 from tests.core.engine.stage import T0, Stage, cruise, near
 from tests.core.engine.test_promises import BREACHES, THIN
-from tests.core.engine.test_repeats import judged, still, without_counters
+from tests.core.engine.test_repeats import assert_alike, judged, still, without_counters
 from tests.core.engine.worlds import World, repeating, wobbling
 from tests.core.engine.worlds import looping as laps
 
@@ -137,3 +137,51 @@ def test_a_thin_crowd_with_no_counters_gets_wobbling_bytes_a_verdict_every_2_s()
     world = World(replace(THIN, clocks="missing", seed=401, world_seed=401))
     db = run(repeating(world, wobbling), healthy, both=False)
     assert db.sql(BREACHES["heard for over 2 s with no verdict"]).fetchall() == []
+
+
+@pytest.mark.usefixtures("no_turns")
+@pytest.mark.parametrize("counters", [True, False])
+@pytest.mark.parametrize("hearer", [1, 6, 7], ids=["a second", "a seventh", "a late eighth"])
+def test_any_hearer_of_a_first_lap_shows_the_second_though_nothing_dates_it(hearer, counters):
+    stage, undated = Stage(), {"clocked": False, "flags": BACKLOG}
+    sent = Counter(2 * stage.fly(0, 5, looping, looping, by=range(7), clocked=counters).frames)
+    if hearer == 7:
+        stage.fly(0, 5, looping, looping, by=[7], late_s=8, **undated)
+    stage.fly(10, 15, looping, looping, by=[hearer], late_s=8, **undated)
+    assert judged((stage if counters else without_counters(stage)).run()) == sent
+
+
+@pytest.mark.usefixtures("no_turns")
+def test_a_looping_aircrafts_hearers_are_remembered_for_minutes():
+    stage, rare = Stage().fly(0, 200, looping, looping, by=range(3)), near(0.4, 0.01)
+    for t in 0.25, 190.25:
+        stage.send(t, rare, rare, [5], late_s=5, clocked=False, flags=BACKLOG)
+    assert judged(without_counters(stage).run())[stage.frames[-1]] == 2
+
+
+@pytest.mark.usefixtures("no_turns")
+@pytest.mark.parametrize("counters", [True, False])
+def test_a_feed_that_is_part_of_a_lap_behind_adds_no_lap(counters):
+    stage = Stage().fly(0, 60, looping, looping, by=range(3), clocked=counters)
+    sent, stage.model.clocks["island"][5:7] = Counter(stage.frames), 0
+    stage.model.radios["delay_spread_s"][5:7] = 0.01
+    for t in np.arange(25, 50, 0.5):
+        stage.send(t, looping(t), looping(t), [5, 6], clocked=counters)
+        stage.hold_back(2, t + 2.75)
+    assert judged((stage if counters else without_counters(stage)).run()) == sent
+
+
+@pytest.mark.usefixtures("no_turns")
+def test_a_copy_that_is_one_lap_late_is_judged_as_the_lap_that_it_may_be():
+    """A limit. The others miss that sending, and the feed has no counter."""
+
+    def world(sent_s):
+        stage = Stage()
+        for t in np.arange(0, 30, 0.5):
+            stage.send(t, looping(t), looping(t), range(3 * (t not in (15, 25))), clocked=False)
+        stage.send(sent_s, looping(5), looping(5), [5], late_s=15 - sent_s, clocked=False)
+        return without_counters(stage)
+
+    slow, lap = world(5), world(15)
+    assert_alike(slow, lap)
+    assert judged(lap.run())[lap.frames[-1]] == 2 and not lap.incidents

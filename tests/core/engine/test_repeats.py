@@ -361,6 +361,16 @@ def test_a_repeat_on_the_very_next_beat_has_its_witnesses(by):
     assert [len(verdict["receptions"]) for verdict in verdicts] == [4, 4]
 
 
+def test_a_repeat_that_only_a_tied_feed_in_a_short_queue_hears_is_judged():
+    stage = Stage().fly(0, 10).fly(10, 20, still, by=[0])
+    radios = stage.model.radios
+    radios["zero"], radios["zero_ends"] = T0 - 1000, T0 + 100
+    radios["queued"][5], radios["delay_spread_s"][5] = 2, 0.08
+    for t in range(20, 30, 2):
+        stage.fly(t, t + 1, still, by=[5], late_s=1.5).fly(t + 1, t + 2, still, by=[0])
+    assert judged(stage.run()) == Counter(stage.frames)
+
+
 def input_of(stage):
     return np.concatenate([batch.receptions for _, batch in stage.batches()])
 
@@ -396,7 +406,6 @@ def test_a_feed_that_brings_both_sendings_late_adds_few_verdicts_and_no_alarm(la
     assert counts == Counter(choked.frames[:20] + choked.frames[24:]) and not choked.incidents
 
 
-@pytest.mark.xfail(reason="choked-feed-adds-a-repeat", strict=True, raises=AssertionError)
 def test_a_feed_that_brings_both_sendings_seconds_late_adds_no_verdict():
     stage = repeat_heard_late(5)
     assert judged(stage.run())[stage.frames[20]] == 2
@@ -437,10 +446,16 @@ def test_a_repeat_that_reads_like_a_clocks_step_is_judged():
     assert judged(stage.run()) == Counter(stage.frames)
 
 
-@pytest.mark.xfail(reason="verdict-names-other-message", strict=True, raises=AssertionError)
-def test_a_slow_copy_with_no_counter_is_not_named_with_a_later_sending():
-    stage = Stage().fly(0, 10, by=range(3)).fly(10, 20, still, by=range(3))
-    stage.send(15, still(15), cruise(15), [7], clocked=False, late_s=2)
+MISNAMED = pytest.mark.xfail(
+    reason="verdict-names-other-message", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize("clocked", [True, pytest.param(False, marks=MISNAMED)])
+def test_a_slow_copy_with_no_counter_is_not_named_with_a_later_sending(clocked):
+    how = {"by": range(3), "clocked": clocked}
+    stage = Stage().fly(0, 10, **how).fly(10, 20, still, **how)
+    stage.hear(T0 + 15, int(stage.frames[30], 16), 7, clocked=False, late_s=2)
     verdicts, rows = stage.run(), input_of(stage)
     (slow,) = rows["id"][rows["receiver"] == 7]
     assert {round(v["time"] - T0) for v in verdicts if slow in v["receptions"]} <= {15}

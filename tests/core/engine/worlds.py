@@ -66,6 +66,13 @@ def repeating(world, offsets_km):
             )
     originals = zip(messages["head"].tolist(), bodies.tolist(), strict=True)
     rows = {(head << 56 | body).to_bytes(11): row for row, (head, body) in enumerate(originals)}
+    for row, (head, body) in enumerate(
+        zip(messages["head"].tolist(), bodies.tolist(), strict=True)
+    ):
+        if begun[
+            row
+        ]:  # frames cannot tell two sendings apart, so both get the last one's new bytes
+            messages["body"][row] = messages["body"][rows[(head << 56 | body).to_bytes(11)]]
     signed = functools.cache(lambda head, body: list(with_parity((head << 56 | body).to_bytes(11))))
     for data in frames["data"][frames["server_time"].searchsorted(START + 30) :]:
         row = rows.get(data[:11].tobytes())

@@ -168,7 +168,7 @@ def _close(sky: Sky, aircraft: Aircraft, line: Array) -> None:
     for index in line:
         message = sky.messages[index]
         if message.role == Role.CLOSED.value:
-            hearers.remember(aircraft, message)
+            hearers.remember(aircraft, message, sky.copies)
             pools.give_message(sky, index)
         else:
             if message.older != newest:  # a line that is only read need not be written back

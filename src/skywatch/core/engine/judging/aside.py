@@ -42,7 +42,7 @@ def outvote_before(
                 outvoting.doubt(aircraft, message, tick.now)
                 kinematics.note_beside(aircraft.sharing, message)
                 _report(message, out)
-        elif message.clocked and next_.clocked and outvoting.collides(message, next_):
+        elif outvoting.collides(message, next_):
             outvoting.doubt(aircraft, message, tick.now)
         # A numbered verdict names the open incident, whose alerts would follow it anywhere.
         undated = not message.prompt and message.spread_s >= SURE_S
@@ -116,6 +116,8 @@ def _answer(
     # A guess is not published, but still says best which operator wants the verdict.
     claim.lat, claim.lon = (lat, lon) if known else (math.nan, math.nan)
     message.route.lat, message.route.lon = lat, lon
+    if outvoting.may_be_misdated(aircraft, sky.tracks[slot], message, tick.now):
+        message.role, late = Role.PASSED.value, True
     if late:
         issue_late(sky, aircraft, message, tick, work, out)
     else:

@@ -3,7 +3,8 @@
 The *crowd* is three receivers. While it hears an aircraft, a message with fewer witnesses is
 *contested* if it leaves the crowd's track, or if a transponder could not have sent it as well as
 the others. It waits to one side for more copies. If none come it is *outvoted*: it gets a verdict
-of insufficient coverage, and changes no track, route or incident.
+of insufficient coverage, and changes no track, route or incident. But rough times outvote nothing
+that lies on the crowd's own path. Such a message is late, which changes no track either.
 
 A real jump is often heard by few receivers at first. So contested messages from one place pool
 their witnesses, and any one is enough once the crowd's own track has fallen silent. Receivers that
@@ -20,14 +21,17 @@ from skywatch.core.engine.sequencing.history.pages import cpr_steps
 from skywatch.core.engine.sequencing.ordering import overdue_at
 from skywatch.core.engine.sequencing.position import cpr, pairs
 from skywatch.core.engine.sequencing.records import (
+    ADRIFT_S,
     NONE,
     SURE_S,
     Aircraft,
+    Footing,
     Hearers,
     Message,
     Role,
     Sharing,
     Track,
+    is_adrift,
 )
 from skywatch.core.physics import FASTEST_M_S
 
@@ -168,15 +172,30 @@ def leaves_no_room(aircraft: Aircraft, next_: Message) -> bool:
 
 @inner
 def collides(message: Message, other: Message) -> bool:
-    """Whether the crowd heard the other so close in time that one transponder cannot send both.
-
-    A time that no counter gave can be out by a beat, so then their places must be as close.
-    """
+    """Whether the crowd heard the other so close in time that one transponder cannot send both."""
     close = abs(other.claim.time - message.claim.time) < _LEAST_APART_S
-    sure = other.spread_s + message.spread_s < SURE_S
-    flown_s = abs(message.lead_s - (0.0 if other.judged else other.lead_s))
-    sure &= (message.clocked and other.clocked) or not _INTERVAL_S < flown_s < _ONE_BEAT_S
+    sure = _is_timed(message) and _is_timed(other) and other.spread_s + message.spread_s < SURE_S
     return close and sure and other.third != NONE and other.fit == message.fit
+
+
+@inner
+def may_be_misdated(aircraft: Aircraft, tracks: Rows[Track], message: Message, now: float) -> bool:
+    """Whether a contested message is on the crowd's own path, and only rough times oppose it."""
+    if message.witness == NONE or is_doubted(aircraft, message, now):
+        return False
+    if _is_timed(message) and message.prompt and not is_adrift(aircraft, message.claim.time):
+        return False
+    if message.fit != NONE:
+        return tracks[message.fit].generation == aircraft.main_generation
+    on_path = (
+        abs(message.lead_s) < ADRIFT_S and aircraft.last_generation == aircraft.main_generation
+    )
+    return on_path or not aircraft.generations
+
+
+@inner
+def _is_timed(message: Message) -> bool:
+    return message.clocked and message.spread_s < SURE_S and message.footing >= Footing.STEADY.value
 
 
 @inner

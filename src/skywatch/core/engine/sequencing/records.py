@@ -47,6 +47,7 @@ ADRIFT_S: Final = 25.0
 """By which feeds may differ, until learning has dated them all alike."""
 
 _CONVICTION_S = 30.0
+_RECALLED: Final = 72  # closed messages
 
 
 class Role(IntEnum):
@@ -209,11 +210,7 @@ class Trail(Row):
 class Heard(Row):
     """A closed message: see `hearers`."""
 
-    body: Int64
-    receiver_bits: Int64
-    later_bits: Int64  # of the connections that have brought it since
-    receiver: Int32  # of its first copy
-    counter: UInt32
+    marks: Annotated[Rows[Int64], 8]
 
 
 class Alarm(Row):
@@ -228,6 +225,7 @@ class Aircraft(Row):
     open_bits: Int64  # `bit_of` each open message, to spare a search of them
     hovering: bool
     registered_until: Float64  # when the last register of its bytes lapses
+    returned_until: Float64  # see `hearers.has_returned`
     last_time: Float64  # of the last message that took a seq in its own right
     last_spread_s: Float64
     changed_hands: Float64  # of the last of those that another receiver brought first
@@ -245,6 +243,7 @@ class Aircraft(Row):
     offences: UInt32  # how often that has happened lately
     next_seq: UInt32
     closed: UInt32  # messages so far
+    kept: UInt32  # of those, whose hearers were handed to registers
     main_generation: UInt32  # of the track that the crowd last heard
     callsign: Int64
     last_count: UInt8  # of `last_copies`
@@ -270,7 +269,9 @@ class Aircraft(Row):
     recurred_until: Seldom[Float64]
     trail: Seldom[Trail]
     waits: Seldom[Annotated[Rows[UInt16], 64]]  # by `seq`, in a ring: see `redating`
-    heard: Seldom[Annotated[Rows[Heard], 48]]  # a ring, by `closed`
+    heard: Seldom[Annotated[Rows[Heard], _RECALLED]]  # a ring, by `closed`, like the next two
+    closed_keys: Seldom[Annotated[Rows[Int64], _RECALLED]]
+    closed_times: Seldom[Annotated[Rows[Float64], _RECALLED]]
     adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for these three
     behind_at: Seldom[Float64]
     steady_at: Seldom[Float64]

@@ -41,10 +41,12 @@ def vet(aircraft: Aircraft, message: Message, sky: Sky, tick: Tick) -> None:
     copies = sky.copies[message.copies : message.copies + message.count]
     anchor, conduct = copies[_anchor(message, copies, tick.feeds)], NONE
     time, anchor_spread_s = dating.copy_sent_at(anchor, tick.feeds)
+    timed = message.repeat and dating.is_well_dated(message, sky.copies, tick.feeds)
     for copy in copies[message.count_judged :]:
         sent, spread_s = dating.copy_sent_at(copy, tick.feeds)
         undated = max(spread_s, anchor_spread_s) >= UNKNOWN_AGE_S
         undated |= _is_guessed(copy, tick.feeds) or _is_guessed(anchor, tick.feeds)
+        undated |= timed and not copy.counter and anchor.counter != 0  # it may be a beat slow
         apart_s = math.inf if undated else abs(sent - time)
         if copy.receiver == anchor.receiver or apart_s < SAME_S:
             continue

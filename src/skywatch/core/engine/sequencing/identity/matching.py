@@ -43,7 +43,7 @@ from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
 
-_MOST_RECALLED = memos.MOST_AT_ONCE // 3
+_MOST_RECALLED = memos.MOST_AT_ONCE // 4
 
 
 @inner
@@ -62,7 +62,9 @@ def plain_match(aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick) -> t
     own = tags.own_copy(sky, message, reception, tick.feeds)
     if not _is_copy(aircraft, message, own, sky, arrival, tick):
         return NONE, NONE
-    if message.third == NONE and (repeating or _is_late(aircraft, arrival)):
+    if repeating and hearers.has_returned(aircraft, tick.now):
+        hearers.note(_register(sky, reception, tick.now), reception)
+    elif message.third == NONE and _is_late(aircraft, arrival):
         _note_counter(_register(sky, reception, tick.now), reception)
     return index, own
 
@@ -78,6 +80,8 @@ def match(
     (reception, sent, _), repeating = arrival, tick.now < aircraft.registered_until
     key = chains.key_of(reception.head, reception.body)
     register = _register(sky, reception, tick.now)
+    if hearers.has_returned(aircraft, tick.now):
+        hearers.keep_all(aircraft, sky, int(np.int64(reception.head)), tick.now)
     if not repeating or not registers.get(register, registers.SENDINGS):
         index = _open_with_bytes(aircraft, sky.messages, reception)
         if index != NONE:
@@ -89,31 +93,44 @@ def match(
             count = chains.look_up(
                 sky.pages, aircraft, key, since, every or resumed, work.cursor, found
             )
-            earlier = _other_counter(register, aircraft, reception) if count else 0
+            hearer = hearers.recall(register, aircraft, reception) if count else hearers.UNKNOWN
+            if hearer == hearers.TWIN and reception.flags & CLOCKED and not every:
+                _note_further_copy(aircraft, reception, found[0])
+                return SURPLUS, NONE, False
+            earlier, stranger = hearer == hearers.AGAIN, hearer == hearers.STRANGER
             on_time = abs(sent - found[0].time) < SAME_S and is_tied(arrival, tick.feeds)
             if count == 1 and not (earlier or on_time):
-                earlier = _counter_before(register, aircraft, reception, found[0])
+                earlier = _counter_before(register, aircraft, reception, found[0]) != 0
             plain = not (every or earlier)
             if plain and not count:
-                if repeating or _is_late(aircraft, arrival):
+                if _is_late(aircraft, arrival):
                     _note_counter(register, reception)
                 return NONE, NONE, False
             once = plain and count == 1 and not recurrence.covers(aircraft, found[0].time)
-            once = once and _is_further_copy(register, aircraft, sky, arrival, found[0], tick, work)
-            # A prompt lap is left to its time, which also extends the span of recurrence.
-            if count == 1 and not earlier and (once or reception.flags & BACKLOG):
-                earlier = hearers.earlier_counter(register, aircraft, reception)
-            if once and not earlier:
-                if found[0].seq and found[0].seq == aircraft.last_seq:
-                    precedence.note_further_copy(aircraft, reception)
+            if once and _is_further_copy(
+                register, aircraft, sky, arrival, found[0], stranger, tick, work
+            ):
+                _note_further_copy(aircraft, reception, found[0])
                 unsettled = resumed and found[0].time > aircraft.last_time - SETTLE_S
-                if repeating or unsettled or not found[0].seq:
+                if hearer != hearers.TWIN:
+                    hearers.add(register, aircraft, reception)
+                if unsettled or not found[0].seq:
                     _note_counter(register, reception)
                 return SURPLUS, NONE, False
             repeats.begin_with_closed(register, found[:count])
+            if count:
+                hearers.hand_over(register, aircraft, reception)
+            if count and not _is_repeated(reception):
+                aircraft.returned_until = tick.now + chains.KEPT_S
     aircraft.registered_until = int(tick.now) + memos.KEPT_S
     index, moment = repeats.assign(register, aircraft, sky, arrival, tick, work)
     return index, moment, index == NONE and registers.get(register, registers.SENDINGS) > 1
+
+
+@inner
+def _note_further_copy(aircraft: Aircraft, reception: Record, entry: Entry) -> None:
+    if entry.seq and entry.seq == aircraft.last_seq:
+        precedence.note_further_copy(aircraft, reception)
 
 
 @inner
@@ -123,14 +140,14 @@ def _is_further_copy(
     sky: Sky,
     arrival: Arrival,
     entry: Entry,
+    stranger: bool,
     tick: Tick,
     work: Work,
 ) -> bool:
     """Of the one closed message that had its bytes."""
     reception, sent, spread_s = arrival
-    unshown = not is_proven(arrival, tick.feeds) and hearers.is_stranger(aircraft, reception)
+    unshown = stranger and not is_proven(arrival, tick.feeds)
     if unshown and not returning.is_expected(aircraft, sky, arrival, entry.time, tick, work):
-        _note_counter(register, reception)
         return True
     step, waited_s = UNTOLD, redating.waited_s(aircraft, entry.seq) * (entry.seq != 0)
     together = entry.seq != 0 and redating.came_together(arrival, entry.time, entry.time + waited_s)
@@ -173,21 +190,11 @@ def _is_elsewhen(arrival: Arrival, entry: Entry) -> bool:
 def _note_counter(register: Register, reception: Record) -> None:
     """A receiver that changes node starts its turns again, and only its counter shows a repeat.
 
-    That is worth remembering for the first witnesses of an aircraft that repeats itself, for
-    messages that would still be open but for a change of engine, and for late ones, whose times
-    history does not keep.
+    That is worth ten minutes' memory for messages that would still be open but for a change of
+    engine, and for late ones, which come faster than `hearers` can hold them.
     """
-    if reception.clock and not reception.flags & HEARSAY:
-        registers.note_first_counter(register, reception.receiver, reception.clock & 0xFFFF_FFFF)
-
-
-@inner
-def _other_counter(register: Register, aircraft: Aircraft, reception: Record) -> int:
-    """At which this receiver heard these bytes before, or 0."""
-    noted = aircraft.registered_until or aircraft.behind_at or not aircraft.generations
-    if reception.flags & HEARSAY or not reception.clock or not (noted or aircraft.late_verdicts):
-        return 0
-    return registers.other_counter(register, reception)
+    if reception.clock:
+        hearers.note(register, reception)
 
 
 @inner
@@ -205,7 +212,7 @@ def _counter_before(register: Register, aircraft: Aircraft, reception: Record, e
         counted_s = clock_seconds(reception.clock, copy.flags) - copy.reading_s
         if own and copy.heard > entry.time - SAME_S and 1.5 * SAME_S < counted_s < SETTLE_S:
             counter = int(np.int64(copy.counter))
-            registers.note_first_counter(register, reception.receiver, counter)
+            registers.note_first_copy(register, reception.receiver, reception.connection, counter)
             return counter
     return 0
 

@@ -27,7 +27,7 @@ EVERYONE, ROUGH = range(2)
 SENDINGS, LATEST, UNDATED, LATEST_UNDATED = range(1, 5)
 """How many there were, and the second by which all had arrived. Then those that have no moment."""
 
-_FITTED, _COUNTER, _FIRST_COUNTER, _BROUGHT, _LINE, _PROPOSED = range(5, 11)
+_FITTED, _COUNTER, _FIRST_COPY, _BROUGHT, _LINE, _PROPOSED = range(5, 11)
 _NAME_BITS: Final = 4
 _WORD: Final = VIEW // 2
 _STUCK: Final = 1 << 17
@@ -104,24 +104,36 @@ def count(register: Register, source: int, flags: int) -> tuple[int, int]:
 
 
 @inner
-def other_counter(register: Register, copy: Record) -> int:
-    """One that was noted for its receiver before there was a register, if not its own. Or 0."""
-    noted = get(register, _FIRST_COUNTER | copy.receiver << _NAME_BITS)
-    return 0 if abs(noted - (copy.clock & 0xFFFF_FFFF)) < SAME_S * COUNTS_PER_S else noted
+def note_first_copy(register: Register, receiver: int, connection: int, counter: int) -> None:
+    """One that came before the register began."""
+    put(register, _first_name(receiver, connection, counter), max(counter, 1))
 
 
 @inner
-def count_earlier(register: Register, copy: Record, counter: int) -> None:
-    """Count the copy that its receiver had at this counter, unless it has had any counted."""
-    source = counted_source(copy)
-    if not get(register, _BROUGHT | source << _NAME_BITS):
-        source_of(register, copy, counter)
+def first_copy(register: Register, copy: Record) -> int:
+    """What was noted for its source: a counter, or 1 if it has none. Or 0."""
+    return get(register, _first_name(copy.receiver, copy.connection, copy.clock & 0xFFFF_FFFF))
+
+
+@inner
+def shows_two(first: int, counter: int) -> bool:
+    return not counter or abs(first - counter) >= SAME_S * COUNTS_PER_S
+
+
+@inner
+def count_first_copy(register: Register, copy: Record) -> None:
+    """Of this one's source, if that was noted and is not yet counted."""
+    first, counter = first_copy(register, copy), copy.clock & 0xFFFF_FFFF
+    source = counted_source(copy) | (int(np.int64(copy.connection)) + 1) * (not counter)
+    if first and shows_two(first, counter) and not get(register, _BROUGHT | source << _NAME_BITS):
+        source_of(register, copy, first if counter else 0)
         count(register, source, 0)
 
 
 @inner
-def note_first_counter(register: Register, receiver: int, counter: int) -> None:
-    put(register, _FIRST_COUNTER | receiver << _NAME_BITS, counter)
+def _first_name(receiver: int, connection: int, counter: int) -> int:
+    source = int(np.int64(receiver)) << 17 | (int(np.int64(connection)) + 1) * (not counter)
+    return _FIRST_COPY | source << _NAME_BITS
 
 
 @inner

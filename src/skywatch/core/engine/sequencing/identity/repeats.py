@@ -5,7 +5,8 @@
 2. A source that has heard more sendings than are known has brought a new one.
 3. Otherwise the copy is of the nearest sending that its source has not brought. It becomes a
    witness only if that message is open and their times fit.
-4. If there is none within `SETTLE_S`, it is a new one, unless its time may be wrong.
+4. If there is none within `SETTLE_S`, it is a new one, unless its time may be wrong, or the
+   aircraft's other messages put it elsewhere then.
 5. With no counter the count cannot be exact. But bytes that repeat are a new sending whenever they
    have had none for nearly 2 s.
 
@@ -22,8 +23,7 @@ from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import UNNAMED, Copy
 from skywatch.core.engine.sequencing.context import Sky, Tick, Work
-from skywatch.core.engine.sequencing.dating import Arrival, is_tied
-from skywatch.core.engine.sequencing.history import chains
+from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S, Arrival, is_proven, is_tied
 from skywatch.core.engine.sequencing.history.pages import Entry
 from skywatch.core.engine.sequencing.identity import (
     hearers,
@@ -47,7 +47,6 @@ from skywatch.core.engine.sequencing.records import (
     Aircraft,
     Footing,
     Message,
-    is_adrift,
     is_led_by_slow_feeds,
 )
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN
@@ -59,7 +58,6 @@ SURPLUS: Final = -2
 _NEWEST: Final = 8
 _SIGMAS: Final = 5.0
 _NEXT_S: Final = 0.34  # from one sending to the next, at least, by good counters
-_NO_ROOM_S: Final = 0.29  # the same, by history's rounded times
 _UNSEEN_STEP_S: Final = 0.7  # intake notices a larger one
 _UNSEEN_MOMENTS: Final = math.ceil(_UNSEEN_STEP_S * MOMENTS_PER_S)
 _UNSEEN_LAG_S: Final = 1.0  # with the rounding of a register's seconds, this is under 2 s
@@ -74,7 +72,7 @@ def begin_with_open(register: Register, message: Message, copies: Rows[Copy]) ->
     time, spread_s = message.claim.time, _doubt_s(message.spread_s, message.stamp.clock)
     message.moment = registers.add(register, time, spread_s, message.first_seen)
     for copy in copies[message.copies : message.copies + message.count]:
-        if not copy.flags & HEARSAY:
+        if hearers.can_count(copy):
             source = registers.source_of(register, copy, int(np.int64(copy.counter)))
             counted = registers.counted_source(copy)  # its receiver's next copy may have a counter
             if source != NONE:
@@ -87,17 +85,9 @@ def begin_with_open(register: Register, message: Message, copies: Rows[Copy]) ->
 
 @inner
 def begin_with_closed(register: Register, entries: Rows[Entry]) -> None:
-    """With what `chains.look_up` found. Who heard these is not known."""
+    """With what `chains.look_up` found."""
     for entry in entries:
         registers.add(register, entry.time, SURE_S if entry.seq else UNKNOWN_AGE_S, entry.time)
-
-
-@inner
-def _count_first(register: Register, reception: Record) -> None:
-    """Its receiver's copy from before there was a register, if that was noted."""
-    counter = registers.other_counter(register, reception)
-    if counter and reception.clock and reception.flags < TURN:  # a later turn tells of it too
-        registers.count_earlier(register, reception, counter)
 
 
 @inner
@@ -108,7 +98,7 @@ def assign(
     reception, sent, spread_s = arrival
     source, heard, unseen = NONE, 0, 0
     if not reception.flags & HEARSAY:
-        _count_first(register, reception)
+        registers.count_first_copy(register, reception)
         source = registers.source_of(register, reception, reception.clock & 0xFFFF_FFFF)
         if source == NONE:
             return SURPLUS, NONE
@@ -158,20 +148,21 @@ def assign(
             behind = tick.feeds[reception.receiver].footing == Footing.BEHIND.value
         behind &= known < MOST_TURNS  # a frozen aircraft may go on
         looping = recurring and not aircraft.hovering  # so a lap may have no hearer of the last
-        if heard <= known == 1 and not looping and _may_be_slow(aircraft, arrival, tick):
-            behind |= hearers.is_stranger(aircraft, reception)
-        if heard <= known and trust > 0 and _may_have_stepped(arrival, tick):
-            alone = not registers.is_seconded(register, reception.receiver, sent)
-            behind |= alone and _has_no_room(aircraft, sky, arrival, work)
+        behind |= heard <= known == 1 and not looping and _may_be_slow(aircraft, arrival, tick)
+        behind &= not (overdue and looping and known > 1)
         if heard <= known and (
-            trust <= 0 or behind or _may_be_mistimed(aircraft, sky, arrival, known, tick)
+            trust <= 0
+            or behind
+            or _may_be_mistimed(aircraft, sky, arrival, known, tick)
+            or _is_refuted(register, aircraft, sky, arrival, known, tick)
         ):
             if not reception.clock:  # or its twin would be taken for the next sending's
                 _bring(register, source, reception, registers.moment_of(sent))
             return SURPLUS, NONE
     if reception.flags & CLOCKED and _has_sending_at(register, aircraft, sky, arrival):
         doubt_s = UNKNOWN_AGE_S  # so the one that it shows is an earlier copy's
-    if known >= _SLOW_FIX and aircraft.hovering and spread_s < UNKNOWN_AGE_S:
+    lap = heard > known > 0 and not reception.clock and reception.flags < TURN
+    if (lap or (known >= _SLOW_FIX and aircraft.hovering)) and spread_s < UNKNOWN_AGE_S:
         recurrence.extend(aircraft, min(latest, sent), sent)
     moment = registers.add(register, sent, doubt_s, reception.server_time)
     _bring(register, source, reception, moment)
@@ -189,6 +180,8 @@ def _nearest(
     """
     reception, sent, spread_s = arrival
     own_moment, doubt_s = registers.moment_of(sent), _doubt_s(spread_s, reception.clock)
+    tied = is_tied(arrival, tick.feeds) and not reception.flags & BACKLOG
+    doubt_s *= not tied  # a feed's jitter does not move a time that its zero gave
     if reception.flags & BACKLOG and not registers.has_fitted(register, source):
         doubt_s = SETTLE_S  # its clock may have jumped during the stall
     first = registers.view_around(own_moment)
@@ -206,7 +199,10 @@ def _nearest(
             # A clock that has stepped back makes its copy seem slow, and so sent that much earlier.
             lag_s = sky.copies[message.copies].lag_s * (not message.corroborated)
             lag_s = reception.lag_s if sent < message.claim.time else lag_s
-            if apart_s <= min(least_s, SAME_S + _SIGMAS * doubts_s + min(lag_s, _UNSEEN_STEP_S)):
+            reach_s = SAME_S + _SIGMAS * doubts_s + min(lag_s, _UNSEEN_STEP_S)
+            if tied and message.footing == Footing.TIED.value:
+                reach_s = min(reach_s, _UNSEEN_STEP_S)
+            if apart_s <= min(least_s, reach_s):
                 best, least_s = index, apart_s
         index = message.older
     reach = min(int((SAME_S + 2 * _SIGMAS * doubt_s) * MOMENTS_PER_S + 0.5), _REACH)
@@ -236,21 +232,15 @@ def _may_be_slow(aircraft: Aircraft, arrival: Arrival, tick: Tick) -> bool:
 
 
 @inner
-def _may_have_stepped(arrival: Arrival, tick: Tick) -> bool:
-    row = arrival.reception.receiver
-    queued = row < len(tick.feeds) and tick.feeds[row].queued
-    return bool(queued and tick.feeds[row].connection != arrival.reception.connection)
-
-
-@inner
-def _has_no_room(aircraft: Aircraft, sky: Sky, arrival: Arrival, work: Work) -> bool:
-    """Whether the numbered messages have the aircraft sending other bytes then."""
-    reception, sent, _ = arrival
-    key, found = chains.key_of(reception.head, reception.body), False
-    first = chains.read_numbered(sky.pages, aircraft, sent - SETTLE_S, work.cursor, work.entries)
-    for entry in work.entries[first:]:
-        found |= entry.key != key and abs(entry.time - sent) < _NO_ROOM_S
-    return found and not is_adrift(aircraft, sent)
+def _is_refuted(
+    register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, known: int, tick: Tick
+) -> bool:
+    """Whether the aircraft's other messages speak against a sending that only a time suggests."""
+    if is_proven(arrival, tick.feeds) and arrival.reception.lag_s <= LONGEST_BATCH_S:
+        return known == 1 and returning.was_elsewhere(aircraft, sky, arrival, True)
+    if known >= MOST_TURNS and aircraft.hovering and _is_overdue(register, arrival, known):
+        return False  # or a feeder could silence a frozen aircraft, once its hearers have changed
+    return returning.was_elsewhere(aircraft, sky, arrival, False)
 
 
 @inner

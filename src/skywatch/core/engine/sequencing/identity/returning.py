@@ -21,7 +21,8 @@ from skywatch.core.engine.sequencing import redating
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Tick, Work
 from skywatch.core.engine.sequencing.dating import Arrival, is_tied
 from skywatch.core.engine.sequencing.history import chains
-from skywatch.core.engine.sequencing.identity import memos, recurrence, timings
+from skywatch.core.engine.sequencing.identity import hearers, memos, recurrence, timings
+from skywatch.core.engine.sequencing.outvoting import CROWD
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, Aircraft
 from skywatch.core.intake.clock import clock_seconds
@@ -87,6 +88,31 @@ def is_expected(
     if ends_silence and reception.clock:
         return True
     return _has_come_back(aircraft, sky, arrival, latest, work)
+
+
+@inner
+def was_elsewhere(aircraft: Aircraft, sky: Sky, arrival: Arrival, by_crowd: bool) -> bool:
+    """Whether its other messages leave no room for these bytes at this copy's time."""
+    reception, sent, _ = arrival
+    body, found, index = int(np.int64(reception.body)), False, aircraft.newest
+    for _ in range(min(aircraft.open, len(aircraft.closed_keys))):
+        message = sky.messages[index]
+        if hearers.tells_time(message) and not (by_crowd and message.third == NONE):
+            found = found or _excludes(aircraft, body, message.body, message.claim.time - sent)
+        index = message.older
+    for place, key in enumerate(aircraft.closed_keys):
+        later_s = aircraft.closed_times[place] - sent
+        if not found and _excludes(aircraft, body, chains.body_of(key), later_s):
+            found = not by_crowd or aircraft.heard[place].marks[CROWD - 1] != 0
+    return found
+
+
+@inner
+def _excludes(aircraft: Aircraft, body: int, other: int, later_s: float) -> bool:
+    if body == other or not abs(later_s) < SETTLE_S:
+        return False
+    reach_m = _WOBBLE_M + FASTEST_M_S * abs(later_s)
+    return abs(later_s) < _AT_ONCE_S or _apart_m(aircraft, body, other) > reach_m
 
 
 @inner
