@@ -10,5 +10,4 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | order | Six of 57 million messages were against both orders, and five pairs in other runs. | [far apart](failing-over-far-apart.md); [losing a data centre](losing-a-data-centre.md) |
 | early | `lost` came 0.2 to 0.6 s early. | the same two |
 | routing | Just after a reshard, 8 track points missed an incident's distant operator. | the run with healing and a reshard |
-| routing | An operator's export had two revisions that it was not sent. | |
 | late | `delayed` lasted 21.3 s after a storage outage, where 20 is promised. Why all three standbys take over after one is not known either. | [second copies](second-copies.md); [cheap lateness](cheap-lateness.md) |

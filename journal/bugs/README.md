@@ -256,6 +256,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [limit-ignored-in-evidence](limit-ignored-in-evidence.md): Evidence and replay ignored the operator's limit
 - [limit-late-after-pause](limit-late-after-pause.md): After a pause, verdicts were `clean` beyond a limit that was lowered during it
 - [local-checkpoint-skips-handover](local-checkpoint-skips-handover.md): After a change of engine, a scorer can restart from the old writer's state
+- [locate-stops-last-scorer](locate-stops-last-scorer.md): `machines locate` stopped a shard's only live scorer
 - [lone-frozen-backlog-unjudged](lone-frozen-backlog-unjudged.md): A frozen aircraft's backlog got no verdicts if its hearers heard no other
 - [long-entry-extra-verdict](long-entry-extra-verdict.md): A long entry of a reception log gave a repeat three verdicts
 - [long-spool-taken-for-flood](long-spool-taken-for-flood.md): A long spool that was dated before its feed's last frame was taken for a flood

@@ -123,6 +123,16 @@ def test_replicas_are_moved_apart_then_evened_out_and_stay_apart():
     assert settle(lambda *state: moving.move_off("d", *state, "abcefg")) == [4, 4, 4, 0, 12, 6, 6]
 
 
+@pytest.mark.parametrize("dead", [f"m{n}" for n in range(6)])
+def test_parting_a_pair_never_stops_its_only_live_node(dead):
+    old = plan.plan(machines([None] * 6), 20_000)
+    new = changes.with_datacenters(old, dict(zip(old.places, "aabbcc", strict=True)), [dead])
+    for node in old.with_role(Role.SCORER) + old.with_role(Role.DISPATCHER):
+        alive = [each for each in old.group(node.role, node.index) if each.machine != dead]
+        assert any(each in new.nodes for each in alive)
+        assert len({new.places[each.machine] for each in new.group(node.role, node.index)}) == 2
+
+
 def test_every_machine_has_a_data_centre_or_none_has():
     layout = plan.plan(machines([None] * 4), 40)
     with pytest.raises(InputError, match="m2, m3 would have no data centre"):

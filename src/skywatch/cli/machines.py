@@ -47,7 +47,9 @@ def command() -> None:
 @authority_option
 def add(machine: Machine, config: Config, out: Path, authority: Path | None) -> None:
     """Add a machine. Once it runs it gets its share of replicas. `reshard` gives it scorers."""
-    _enrol(machine, config, out, authority, changes.with_machine)
+    _require_another(config, machine.name)
+    change = functools.partial(changes.with_machine, dead=_dead(config))
+    _enrol(machine, config, out, authority, change)
 
 
 @command.command()
@@ -112,7 +114,8 @@ def locate(locations: list[tuple[str, str]], config: Config) -> None:
     """Say which data centre each machine is in, and spread the cluster over them."""
     if len(datacenters := dict(locations)) < len(locations):
         raise InputError("a machine is named twice")
-    layout = _want(config, lambda old: changes.with_datacenters(old, datacenters))
+    dead = _dead(config)
+    layout = _want(config, lambda old: changes.with_datacenters(old, datacenters, dead))
     for warning in not_survived(layout):
         click.echo(f"Warning: {warning}.", err=True)
     _wait_until(config, lambda now: not now.balancing)
@@ -163,6 +166,10 @@ def _wait_until(
 @functools.lru_cache(1)  # so that a long wait is announced once
 def _say(step: str) -> None:
     click.echo(step, err=True)
+
+
+def _dead(config: Config) -> list[str]:
+    return [each.name for each in read_status(config).machines if not each.is_fit]
 
 
 def _require_another(config: Config, name: str) -> Tls:

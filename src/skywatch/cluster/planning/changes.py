@@ -27,7 +27,7 @@ def staying(layout: Layout) -> list[Machine]:
     return [machine for machine in layout.machines if machine.name not in going]
 
 
-def with_machine(layout: Layout, machine: Machine) -> Layout:
+def with_machine(layout: Layout, machine: Machine, dead: Collection[str] = ()) -> Layout:
     """Add a machine that stores, ingests, serves and archives. A reshard gives it scorers."""
     if machine in layout.known_machines:
         raise InputError(
@@ -40,7 +40,7 @@ def with_machine(layout: Layout, machine: Machine) -> Layout:
     for role in (Role.STORAGE, Role.KEEPER, Role.INGEST, Role.GATEWAY):
         placer.add_next(role, machine.name)
     placer.add_archivers()
-    return _spread(replace(grown, nodes=placer.nodes))
+    return _spread(replace(grown, nodes=placer.nodes), dead)
 
 
 def with_balance(layout: Layout) -> Layout:
@@ -58,7 +58,7 @@ def balanced(layout: Layout) -> Layout:
     return _next(layout, balancing=False)
 
 
-def with_replacement(layout: Layout, machine: Machine) -> Layout:
+def with_replacement(layout: Layout, machine: Machine, dead: Collection[str] = ()) -> Layout:
     """Give the nodes of the machine with the same name to this one, by default in its place.
 
     A lost one stays so until the new one runs, since its heirs are at work meanwhile.
@@ -79,17 +79,19 @@ def with_replacement(layout: Layout, machine: Machine) -> Layout:
     lost = {n: Lost(machine, moved(it.nodes)) for n, it in layout.lost.items() if n == old.name}
     layout = replace(layout, machines=machines, nodes=moved(layout.nodes), lost=layout.lost | lost)
     check_machines(layout.known_machines)
-    return _spread(layout)
+    return _spread(layout, dead)
 
 
-def with_datacenters(layout: Layout, datacenters: Mapping[str, str]) -> Layout:
+def with_datacenters(
+    layout: Layout, datacenters: Mapping[str, str], dead: Collection[str] = ()
+) -> Layout:
     """Say where these machines are, by name. The others stay where they were said to be."""
     moved = {name: replace(layout.machine(name), datacenter=it) for name, it in datacenters.items()}
     machines = [moved.get(machine.name, machine) for machine in layout.machines]
     lost = {name: Lost(moved.get(name, it.machine), it.nodes) for name, it in layout.lost.items()}
     located = replace(layout, machines=machines, lost=lost)
     require_all_located_or_none(located.known_machines)
-    return layout if located == layout else _spread(replace(located, balancing=True))
+    return layout if located == layout else _spread(replace(located, balancing=True), dead)
 
 
 def with_keys(layout: Layout, keys: Mapping[str, list[str]]) -> Layout:
@@ -150,14 +152,15 @@ def with_loss(layout: Layout, name: str, dead: Collection[str] = ()) -> Layout:
     return _with_heirs(replace(layout, lost=lost), name, dead, 0)
 
 
-def with_return(layout: Layout, name: str) -> Layout:
+def with_return(layout: Layout, name: str, dead: Collection[str] = ()) -> Layout:
     """Give a lost machine its nodes back, and its share of the replicas."""
     lost = dict(layout.lost)
     machine, own = layout.machine(name), {node.name: node for node in lost.pop(name).nodes}
     nodes = [own.pop(node.name, node) for node in layout.nodes]
     nodes += [node for node in own.values() if node.role is not Role.SCORER]  # of former shards
     machines = [*dict.fromkeys([*layout.machines, machine])]
-    return _spread(replace(layout, machines=machines, nodes=nodes, lost=lost, balancing=True))
+    layout = replace(layout, machines=machines, nodes=nodes, lost=lost, balancing=True)
+    return _spread(layout, dead)
 
 
 def without_machine(layout: Layout, name: str) -> Layout:
@@ -184,11 +187,11 @@ def _with_heirs(layout: Layout, name: str, dead: Collection[str], most_feeds: in
     return _next(layout, nodes=sorted(placer.nodes, key=lambda n: ranks.get(n.name, len(ranks))))
 
 
-def _spread(layout: Layout) -> Layout:
+def _spread(layout: Layout, dead: Collection[str]) -> Layout:
     """The next version, with its jobs spread over the data centres that there now are."""
     placer = _placer(layout, layout.nodes, outgoing(layout))
     placer.open_doors()
-    placer.part_pairs()
+    placer.part_pairs(dead)
     return _next(layout, nodes=placer.nodes)
 
 

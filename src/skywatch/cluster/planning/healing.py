@@ -25,7 +25,7 @@ def next_layout(layout: Layout, seen: Sighting) -> Layout:
     for name, lost in layout.lost.items():
         is_back = name in seen.alive and not seen.alive[name].problems
         if is_back and _can_stop(lost.nodes, layout, nodes):
-            return changes.with_return(layout, name)
+            return changes.with_return(layout, name, dead)
     if layout.leavers and _lacks_a_door(layout, fit):
         return changes.with_doors(layout, dead)
     for name in dead:

@@ -69,17 +69,18 @@ class Placer:
                     self.add_next(role, machine.name)
                     opened.add(machine.name)
 
-    def part_pairs(self) -> None:
-        """Move each standby that is in the same place as the node that it stands in for."""
+    def part_pairs(self, dead: Container[str]) -> None:
+        """Move one of each pair that shares a place: the standby, unless it alone is alive."""
         firsts: dict[tuple[Role, int], NodeSpec] = {}
-        for at, node in enumerate(self.nodes):
+        for node in [*self.nodes]:
             first = firsts.setdefault((node.role, node.index), node)
             if node is first or node.role is Role.ARCHIVER:
                 continue
-            apart = [m for m in self._machines if self._place(m) != self._place(first.machine)]
-            if apart and node.machine not in apart:
-                emptiest = min(apart, key=lambda name: self._load(node.role, name))
-                self.nodes[at] = replace(node, machine=emptiest)
+            stays, goes = sorted((first, node), key=lambda each: each.machine in dead)
+            apart = [m for m in self._machines if self._place(m) != self._place(stays.machine)]
+            if apart and goes.machine not in apart:
+                best = min(apart, key=lambda name: (name in dead, self._load(node.role, name)))
+                self.nodes[self.nodes.index(goes)] = replace(goes, machine=best)
 
     def add_archivers(self) -> None:
         """One on every machine."""

@@ -51,8 +51,8 @@ def removal(layout: Layout, status: ClusterStatus, name: str, *, lose_backlog: b
 def replacement(
     layout: Layout, machine: Machine, status: ClusterStatus, *, lose_backlog: bool
 ) -> Layout:
-    after = changes.with_replacement(layout, machine)
-    if machine.name not in _silent_machines(layout, status):
+    after = changes.with_replacement(layout, machine, dead := _silent_machines(layout, status))
+    if machine.name not in dead:
         raise InputError(
             f"{machine.name} is running, and `replace` is for a dead machine. To exchange a live "
             "one, `add` the new one and then `remove` it"
