@@ -102,6 +102,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [clockless-coast-seldom-clean](clockless-coast-seldom-clean.md): Without clocks, a fifth to a half of well-covered honest messages along a coast are not clean
 - [clockless-export-doubles](clockless-export-doubles.md): A receiver with no counter and two connections was exported twice
 - [clockless-false-clean](clockless-false-clean.md): Without clocks, a few messages 100 km out are clean
+- [clockless-flushes-dated-early](clockless-flushes-dated-early.md): With no counters, feeds that flush every few seconds got most verdicts dated early
 - [clockless-loop-loses-verdicts](clockless-loop-loses-verdicts.md): Without clocks, a spoof that played one stretch of track again and again lost a few verdicts
 - [clockless-rare-false-incidents](clockless-rare-false-incidents.md): Without clocks, an honest aircraft now and then got an incident
 - [clocks-jump-together](clocks-jump-together.md): When most of an area's clocks jumped at once, every honest aircraft there got an incident
@@ -426,6 +427,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [slow-link-says-live](slow-link-says-live.md): On a slow line, old verdicts came with `delayed: false`
 - [slow-second-connection-quarantines](slow-second-connection-quarantines.md): A connection that stayed 12 s behind was taken for a second station
 - [slow-store-never-takes](slow-store-never-takes.md): A slow store could never take a large file
+- [slow-twin-backdates](slow-twin-backdates.md): A slow second connection with no counter backdated its receiver's prompt copies
 - [slow-upgrade-judges-twice](slow-upgrade-judges-twice.md): An upgrade that took over ten minutes gave the last messages a second verdict
 - [slow-uplink-misdates-spool](slow-uplink-misdates-spool.md): A spool that drained over a slow uplink was misdated
 - [small-spoof-cleared-and-reopened](small-spoof-cleared-and-reopened.md): A steady 720 m spoof was cleared, and opened again

@@ -21,6 +21,11 @@ LATENESS: Final = np.dtype(
         ("shown_s", "f8"),  # the least among its copies of messages that a zero dated
         ("shown_at", "f8"),  # when the latest of those came
         ("shown_until", "f8"),  # until then, another such copy is expected
+        ("read_at", "f8"),  # when its last copy with no counter came
+        ("flushed_at", "f8"),  # and the first after its last silence
+        ("silence_s", "f8"),  # that one's length, unless it has gone on sending since
+        ("connection", "i4"),  # that brings most of its copies first
+        ("lead", "i4"),  # in such copies, over the others
         ("shown", "?"),  # there has been one since the last estimate
         ("most_by", "u4"),
         ("copies", "i4"),
@@ -33,7 +38,28 @@ LEAST_S: Final = 1.8
 
 _ENOUGH_COPIES: Final = 4
 _HELD_S: Final = 10.0
+_ONE_FLUSH_S: Final = 0.5
 _LEAST_SPREAD_S, _MOST_SPREAD_S, _FADE = 0.3, 2.0, 0.8
+
+
+@inner
+def leads(lateness: Record, connection: int) -> bool:
+    """Count a first copy. A slower connection seems to bring one if the true first is forgotten."""
+    step = 1 if connection == lateness.connection else -1
+    lateness.lead = min(lateness.lead + step, _ENOUGH_COPIES)
+    if lateness.lead <= 0:
+        lateness.connection, lateness.lead = connection, 1
+    return bool(connection == lateness.connection)
+
+
+@inner
+def note_read(lateness: Record, seen: float) -> None:
+    """A feed that sends in bursts holds its oldest copies for that long, but not its newest."""
+    if lateness.read_at and seen > lateness.read_at + LEAST_S:
+        lateness.silence_s, lateness.flushed_at = seen - lateness.read_at, seen
+    elif seen > lateness.flushed_at + _ONE_FLUSH_S:
+        lateness.silence_s = 0.0
+    lateness.read_at = max(lateness.read_at, seen)
 
 
 @inner
@@ -89,6 +115,7 @@ def end_round(feeds: Array, radios: Array, now: float) -> None:
 
 def replace_delays(feeds: Array, radios: Array) -> None:
     rows = np.flatnonzero(radios["behind_s"])
-    radios["delay_s"][rows] = np.minimum(feeds["estimate_s"], feeds["before_s"])[rows]
+    steady_s = np.minimum(feeds["estimate_s"], feeds["before_s"]) - feeds["silence_s"]
+    radios["delay_s"][rows] = np.maximum(steady_s[rows], 0.0)
     radios["delay_spread_s"][rows] = feeds["spread_s"][rows]
     radios["floor"][rows], radios["connection"][rows] = np.nan, -1

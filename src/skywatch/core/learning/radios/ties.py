@@ -200,6 +200,10 @@ def _time(
         message.soonest.held, message.sure = False, message.sure or not is_set_aside(radio)
     elif not (zeroed and copy.clock):
         late = counters[copy.receiver].late
+        if not copy.flags & CLOCKED:
+            if not behind.leads(late, copy.connection):
+                return
+            behind.note_read(late, copy.server_time)
         behind.note(late, sent - message.sent, aircraft, copy.server_time, message.sure)
         if untied.held and not (message.soonest.held or message.sure):
             message.soonest = untied
