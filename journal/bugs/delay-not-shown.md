@@ -1,6 +1,6 @@
 # No status covered what a feeder's kernel held after a cut
 
-Open for `partial` that outlasts a repair by over 20 s, and for a choked crowd with no counters. Known from [our own fault checks](../fault-checks.md). After a machine is cut from everyone for 20 s, feeders' kernels resend at
+Open for `partial` that outlasts a repair by over 20 s, and for a crowd with no counters behind a queue that drops nothing. Known from [our own fault checks](../fault-checks.md). After a machine is cut from everyone for 20 s, feeders' kernels resend at
 doubling intervals, about 33 and 67 s after the cut began. Until then the ingest node is healthy and has nothing, so statuses said that all
 was on time: 87,212 deliveries at peak were late under them.
 
@@ -47,9 +47,20 @@ A majority would be too slow a sign: of 24 feeders, 15 owed frames after 5 s, an
 
 The rule never fired in ten minutes each of 18 scenarios, with 16 receivers to a node. It takes 64 µs a tick at peak, or 0.3% of the node's time. Two of the four runs lost two receptions, in the way just described.
 
+**With no counters** that rule saw nothing. We tried two other signs, in `local --world counterless --seed 9412 choke-feed-port`, one run each:
+
+| a receiver is held up if, for a second | late under no status | the last late verdict; the end of `partial`, in seconds after the repair |
+| --- | --- | --- |
+| no rule | 260, by up to 35 s | 11.9; never shown |
+| its stream breaks off within a frame | 228 | 19.5; never shown |
+| **our kernel holds its packets behind one that is missing** | 0 | 18.8; 19.2 |
+
+The first had worked on a queue in the feeders' own kernel, for 18 of 24 connections. But with a distant queue, small writes leave whole and are resent whole.
+The second costs a system call a tick for each counterless feeder that sent no position in it.
+
 **A pause that stops the machine's clock** leaves no gap in its uptime or its kernel's timers. The only sign is the leap as it learns the time again, which now begins the same wait. That is tested with a stepped clock, and not on a real virtual machine.
 
 **What is left.** In one world a feeder's kernel holds frames for 25 s after the repair. In the other its radio has fallen idle. Both answer probes and send nothing, so the status must risk being either late or false, and `partial` stays on.
-A second connection, or `skywatch feed`, avoids the wait. No status covers a queue in front of receivers with no counters, or of under a quarter of a node's feeders. Those count as feed delay.
+A second connection, or `skywatch feed`, avoids the wait. No status covers a queue that drops nothing in front of receivers with no counters, or any in front of under a quarter of a node's feeders. Those count as feed delay.
 
-Tests: tests/live/ingest/test_resends.py, whose last is expected to fail, test_congestion.py, and three in test_node.py. The choked crowd with no counters has none.
+Tests: tests/live/ingest/test_resends.py, which stages those two worlds, test_congestion.py, three in test_node.py, and the counterless feeders of test_farewells.py. The last of the first two files is expected to fail.

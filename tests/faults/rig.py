@@ -126,6 +126,7 @@ WORLDS = {
         jamming=Jamming(after_s=25),
     ),
 }
+WORLDS["counterless"] = replace(WORLDS["small"], clocks="missing")
 _RECEIVERS_PER_PROCESS = 1400
 _PATIENCE_S = 400
 _STRETCH_S = 100  # at peak, exporting that takes about 4 GB of scratch

@@ -21,12 +21,13 @@ SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
 
 
 @contextlib.contextmanager
-def cut(link):
-    """All that is sent to it is dropped."""
-    code = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+def cut(link, over_bytes=0):
+    """All packets that are sent to it are dropped, if they are that long."""
+    program = (0x80, 0, 0, 0), (0x25, 0, 1, over_bytes), (0x06, 0, 0, 0), (0x06, 0, 0, 2**32 - 1)
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *op) for op in program))
     try:
         link.setsockopt(
-            socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(code))
+            socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 4, ctypes.addressof(code))
         )
     except OSError as error:
         pytest.skip(f"this kernel allows no socket filter: {error}")
@@ -103,6 +104,25 @@ async def test_a_node_that_is_cut_off_and_full_sends_its_feeders_on(monkeypatch)
             patch.setattr("skywatch.live.ingest.recorder.MOST_IN_MEMORY", -1)
             await until(reader.at_eof)
         rig.world.cuts.clear()
+
+
+async def test_the_log_says_that_more_is_to_come_while_counterless_feeders_must_resend(monkeypatch):
+    admitted, add = [], Feeders.add
+    monkeypatch.setattr(Feeders, "add", lambda self, new: (admitted.append(new), add(self, new)))
+    async with Rig() as rig:
+        writers = [(await rig.connect(f"r{row}"))[1] for row in range(8)]
+        for writer in writers:
+            writer.write(messages([0]))
+        await until(lambda: len(rig.receptions()) == 8 and not rig.headers()[-1].backlog)
+        with contextlib.ExitStack() as cuts:
+            for each in admitted[:3]:
+                cuts.enter_context(cut(each.socket, over_bytes=200))
+                writers[each.sender].write(messages(range(1, 20)))
+                writers[each.sender].write(messages([20]))
+            await until(lambda: rig.headers()[-1].backlog, timeout_s=10)
+        await until(lambda: len(rig.receptions()) == 68 and not rig.headers()[-1].backlog)
+        for writer in writers:
+            writer.close()
 
 
 @pytest.mark.xfail(reason="flap-drops-feeders-backlog", strict=True, raises=TimeoutError)

@@ -151,6 +151,18 @@ def test_a_busy_one_that_fell_silent_in_a_congestion_is_waited_for_as_after_a_cu
     assert 60 < node.run(300, node.feeders[1:]) < 70
 
 
+def test_feeders_that_hold_frames_and_feeders_that_fell_idle_are_waited_for_alike():
+    """Both only answer probes until the resend, so it cannot be on time in just one world."""
+    holding, idle = Node(), Node()
+    for node in (holding, idle):
+        node.run(40, cut=True)
+        assert node.run(27) == 27
+    seen = [[each.quiet_s for each in node.feeders] for node in (holding, idle)]
+    assert seen[0] == seen[1]
+    assert holding.run(5, holding.feeders) == 0
+    assert 0 < idle.run(200) < 120
+
+
 @pytest.mark.xfail(reason="delay-not-shown", strict=True)
 def test_nothing_is_partial_from_20_s_after_a_repair():
     node = Node()

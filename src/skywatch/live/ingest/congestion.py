@@ -1,18 +1,24 @@
 """Tells a queue on the way to this node from a few slow feeders, before verdicts are overdue.
 
-The node is then healthy and has read all that came, so only receivers' counters show it.
+The node is then healthy and has read all that came, so only receivers' counters show it. For those
+with none, our kernel shows it by holding packets until one that was dropped is sent again.
 """
 
 import math
+import operator
+from itertools import compress
 
 import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED
+from skywatch.live.ingest.connections import Connection, Sweep
 
 _LATE = CLOCKED | BACKLOG
 _FEWEST, _SHARE = 3, 0.25  # of the receivers just heard. TCP shares a narrow link very unevenly.
+_HOLE_S = 1.0  # a path that only loses a packet now and then has resent it by then
+_SENDER = operator.attrgetter("sender")
 
 
 class Congestion:
@@ -21,16 +27,27 @@ class Congestion:
         self._flags: Array = np.zeros(0, np.uint8)  # of each receiver's last copy
         self._heard: Array = np.zeros(0)  # when that came
         self._since = math.inf
+        self._holes: dict[Connection, float] = {}  # since when each has had one
 
-    def note(self, receptions: Array, now: float) -> None:
+    def note(self, receptions: Array, now: float, sweep: Sweep | None = None) -> None:
         """Call it with each tick's. `now` is a clock that never steps."""
         receivers = receptions["receiver"].astype(np.intp)
         if (more := int(receivers.max(initial=-1)) + 1 - len(self._heard)) > 0:
             self._flags = np.pad(self._flags, (0, more))
             self._heard = np.pad(self._heard, (0, more), constant_values=-math.inf)
         self._flags[receivers], self._heard[receivers] = receptions["flags"], now
-        flags = self._flags[self._heard > now - LIVE_S]
-        late = np.count_nonzero(flags & _LATE == _LATE)
-        is_congested = late >= _FEWEST and late > _SHARE * len(flags)
+        is_heard, is_held_up = self._heard > now - LIVE_S, np.zeros(len(self._heard), bool)
+        is_held_up[self._held_up(sweep, now) if sweep else []] = True
+        late = np.count_nonzero(is_held_up | (is_heard & (self._flags & _LATE == _LATE)))
+        is_congested = late >= _FEWEST and late > _SHARE * np.count_nonzero(is_heard | is_held_up)
         self._since = min(self._since, now - LIVE_S) if is_congested else math.inf
         self.lasted_s = max(now - self._since, 0.0)
+
+    def _held_up(self, sweep: Sweep, now: float) -> list[int]:
+        """Receivers with no counter. Asking costs a system call, so those just read are spared."""
+        rows = np.fromiter(map(_SENDER, sweep.plain), np.intp, len(sweep.plain))
+        is_doubted = (self._flags & CLOCKED == 0) & (self._heard < now) & np.isfinite(self._heard)
+        asked = {*self._holes, *compress(sweep.plain, np.isin(rows, np.flatnonzero(is_doubted)))}
+        self._holes = {c: self._holes.get(c, now) for c in asked if not c.closed and c.has_hole}
+        held_up = (int(c.sender) for c, since in self._holes.items() if since <= now - _HOLE_S)
+        return [row for row in held_up if row < len(self._heard)]  # it may have a new row

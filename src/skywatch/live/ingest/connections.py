@@ -1,7 +1,9 @@
 """A feeder's connection, and what one sweep of them all has read."""
 
+import fcntl
 import socket
 import struct
+import termios
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
@@ -14,6 +16,7 @@ PROBE_S: Final = 4
 """A quiet feeder's kernel is probed this often. Its answers tell an idle path from a cut one."""
 
 _GIVE_UP_MS = 20 * 60_000  # with no answer. A feeder's kernel resends for about 15 minutes.
+_SO_MEMINFO = 55  # its first number is the memory that received packets take
 _SINCE_MS = struct.Struct("52xII")  # `tcpi_last_data_recv` and `tcpi_last_ack_recv`
 _TRAFFIC = struct.Struct("44xI4xI72xQ")  # `tcpi_last_data_sent` and `_recv`, `tcpi_bytes_received`
 
@@ -64,6 +67,15 @@ class Connection:
         info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TRAFFIC.size)
         age_ms, quiet_ms, received = _TRAFFIC.unpack(info)
         return float(1000 * received / max(age_ms - quiet_ms, 1000))
+
+    @property
+    def has_hole(self) -> bool:
+        """Whether the kernel holds bytes that it cannot hand over until earlier ones come."""
+        try:
+            holds_some = self.socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO) > 0
+        except OSError:  # a sandbox's kernel may not say
+            return False
+        return holds_some and not any(fcntl.ioctl(self.socket, termios.FIONREAD, bytes(4)))
 
     def probe_every(self, seconds: int) -> None:
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

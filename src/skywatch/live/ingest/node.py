@@ -371,7 +371,7 @@ class _Ingest:
             self._recorder.add(batch, through, more_to_come=True)
             return
         batch = self._cutter.cut(sweep, now)
-        self._congestion.note(batch.receptions, uptime())
+        self._congestion.note(batch.receptions, uptime(), sweep)
         self._resends.note_congestion(uptime(), self._congestion.lasted_s)
         awaited |= self._congestion.lasted_s > 0 or self._cutter.is_thawing
         self._gossip.note(batch, more_to_come=awaited)
