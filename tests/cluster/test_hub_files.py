@@ -50,7 +50,7 @@ def test_another_hub_can_neither_bring_a_uuid_back_nor_take_a_receivers_place(re
 
 def test_a_restored_cluster_knows_which_uuids_were_withdrawn(registry):
     restored = Registry()
-    restored.apply(_whole(registry, None))
+    restored.apply(_whole(registry, None, []))
     assert not edits.from_hubs_file(restored, "south", FILE[:2]).receivers
 
 

@@ -2,6 +2,7 @@
 
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cli import init, machines
@@ -47,6 +48,7 @@ class Desk:
         return self.layout
 
     def _status(self, config):
+        config = replace(config, layout=self.layout)  # as its supervisor has it
         alive = [name for name in self.layout.places if name not in self.dead]
         specs = [node for node in self.layout.nodes if node.machine in alive]
         return ClusterStatus(

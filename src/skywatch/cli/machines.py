@@ -47,8 +47,10 @@ def command() -> None:
 @authority_option
 def add(machine: Machine, config: Config, out: Path, authority: Path | None) -> None:
     """Add a machine. Once it runs it gets its share of replicas. `reshard` gives it scorers."""
-    _require_another(config, machine.name)
-    change = functools.partial(changes.with_machine, dead=_dead(config))
+
+    def change(old: Layout, new: Machine, status: ClusterStatus) -> Layout:
+        return changes.with_machine(old, new, draining.unheard_machines(old, status))
+
     _enrol(machine, config, out, authority, change)
 
 
@@ -62,11 +64,7 @@ def replace(
     machine: Machine, config: Config, out: Path, authority: Path | None, lose_backlog: bool
 ) -> None:
     """Hand a dead machine's name and nodes to a new one. The old one must never start again."""
-
-    _require_another(config, machine.name)
-    change = functools.partial(
-        draining.replacement, status=read_status(config), lose_backlog=lose_backlog
-    )
+    change = functools.partial(draining.replacement, lose_backlog=lose_backlog)
     _enrol(machine, config, out, authority, change)
 
 
@@ -114,8 +112,12 @@ def locate(locations: list[tuple[str, str]], config: Config) -> None:
     """Say which data centre each machine is in, and spread the cluster over them."""
     if len(datacenters := dict(locations)) < len(locations):
         raise InputError("a machine is named twice")
-    dead = _dead(config)
-    layout = _want(config, lambda old: changes.with_datacenters(old, datacenters, dead))
+    status = read_status(config)
+
+    def change(old: Layout) -> Layout:
+        return changes.with_datacenters(old, datacenters, draining.unheard_machines(old, status))
+
+    layout = _want(config, change)
     for warning in not_survived(layout):
         click.echo(f"Warning: {warning}.", err=True)
     _wait_until(config, lambda now: not now.balancing)
@@ -168,10 +170,6 @@ def _say(step: str) -> None:
     click.echo(step, err=True)
 
 
-def _dead(config: Config) -> list[str]:
-    return [each.name for each in read_status(config).machines if not each.is_fit]
-
-
 def _require_another(config: Config, name: str) -> Tls:
     tls = tls_of(config)
     if name == config.machine:
@@ -184,12 +182,13 @@ def _enrol(
     config: Config,
     out: Path,
     key: Path | None,
-    change: Callable[[Layout, Machine], Layout],
+    change: Callable[[Layout, Machine, ClusterStatus], Layout],
 ) -> None:
     """The key is written first, and kept from when the cluster may list it. So a rerun finishes."""
     tls, new = _require_another(config, machine.name), tls_in(out)
     authority = Authority.read(tls, authority_key(config, key))
     may_be_listed = is_rerun = folders.holds_only_credentials(out)
+    status = read_status(config)
 
     def enrolled(old: Layout) -> Layout:
         nonlocal may_be_listed
@@ -200,7 +199,7 @@ def _enrol(
         if (machine.name, machine.host, machine.port) in {(m.name, m.host, m.port) for m in begun}:
             return old
         keys = {machine.name: [key_id]} if old.keys else {}
-        layout = changes.with_keys(change(old, machine), keys)
+        layout = changes.with_keys(change(old, machine, status), keys)
         may_be_listed = True
         return layout
 

@@ -86,12 +86,16 @@ def _require_another_door(layout: Layout, status: ClusterStatus, machine: str) -
         )
 
 
+def unheard_machines(layout: Layout, status: ClusterStatus) -> list[str]:
+    answered = {each.name for each in status.machines if each.layout_version}
+    return [each.name for each in layout.known_machines if each.name not in answered]
+
+
 def _silent_machines(layout: Layout, status: ClusterStatus) -> list[str]:
     """Raises UnsafeError if the supervisor that was asked did not answer, and so cannot tell."""
-    answered = {each.name for each in status.machines if each.layout_version}
-    if not answered:
+    if not any(each.layout_version for each in status.machines):
         raise UnsafeError(status.problems[0])
-    return [each.name for each in layout.known_machines if each.name not in answered]
+    return unheard_machines(layout, status)
 
 
 def _doors(layout: Layout, status: ClusterStatus, machines: Collection[str]) -> list[NodeStatus]:
