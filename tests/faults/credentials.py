@@ -30,6 +30,7 @@ def rotate(n):
     write_private(n.folder / "hooks.json", json.dumps(hooks).encode())
     _replace_tokens(n)
     _replace_a_uuid(n)
+    _replace_owners_keys(n)
 
 
 def _rotate_the_machines(n):
@@ -77,6 +78,18 @@ def _replace_a_uuid(n):
     (file := n.folder / "replaced.csv").write_text(f"{head}\n{rows[-1].replace(old, new)}\n")
     n.cluster.run("receivers", "add", file)
     assert [_is_kept(n.status["feed"][0], uuid) for uuid in (old, new)] == [False, True]
+
+
+def _replace_owners_keys(n):
+    """Of receivers in the crowd, whose feeds must not notice."""
+    n.say("new keys for owners")
+    trusting = ssl.create_default_context(cafile=load_config(n.cluster.folder).tls.ca)
+    for receiver in ("rx00000", "rx00001"):
+        old, new = (n.cluster.run("receivers", "key", receiver).stdout.strip() for _ in range(2))
+        for url in (f"{api}/v1/receiver" for api in n.status["api"]):
+            assert get(url, trusting, new) == 200
+            with pytest.raises(OSError, match="401"):
+                get(url, trusting, old)
 
 
 def _is_kept(address, uuid):
