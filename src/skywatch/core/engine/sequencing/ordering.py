@@ -67,6 +67,12 @@ def is_overtaken(
     """
     first_seen = message.first_seen if message.prompt else message.claim.time - SETTLE_S
     since = first_seen + precedence.TOGETHER_S
+    if not message.clocked and message.spread_s >= UNKNOWN_SPREAD_S:
+        for index in open_:  # a faster connection may have brought it to such a node too
+            other = sky.messages[index]
+            sure = other.judged and other.spread_s < UNKNOWN_SPREAD_S
+            if sure and precedence.leads_in_every_stream(message, other, sky.copies):
+                return True
     if aircraft.latest_seen < since:
         return False
     passed = aircraft.latest_seen >= message.first_seen + precedence.TOGETHER_S

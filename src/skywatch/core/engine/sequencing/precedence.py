@@ -28,6 +28,7 @@ from skywatch.core.engine.sequencing.records import (
     SURE_S,
     UNKNOWN_AGE_S,
     Aircraft,
+    Footing,
     Message,
     Stamp,
 )
@@ -107,6 +108,19 @@ def shown_order(message: Message, other: Message, copies: Rows[Copy], clocks: Ar
 
 
 @inner
+def leads_in_every_stream(message: Message, other: Message, copies: Rows[Copy]) -> bool:
+    """Whether some connection brought both, and each that did brought `message` first."""
+    found = False
+    for own in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
+        for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
+            if (own.receiver, own.connection) == (others.receiver, others.connection):
+                if not _came_before(own, others):
+                    return False
+                found = True
+    return found
+
+
+@inner
 def is_passed(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> bool:
     """Whether a later message seems to have its `seq`. A mistake costs only a late verdict."""
     apart_s, lead_s = message.claim.time - aircraft.last_time, message.lead_s
@@ -123,6 +137,8 @@ def is_passed(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> bool:
     doubted = apart_s < (_TWIN_S if message.corroborated else _WAITING_S)
     unsure = message.spread_s >= UNKNOWN_SPREAD_S and not message.clocked
     doubted |= unsure and apart_s < SETTLE_S and lead_s > -SETTLE_S
+    unknown = message.footing < Footing.STEADY.value  # so its first frames may be of any age
+    doubted |= unknown and copies[message.copies].flags & YOUNG != 0
     sure = message.third != NONE and message.clocked and message.spread_s < ROUGH_S
     if (
         doubted

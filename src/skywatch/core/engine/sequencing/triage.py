@@ -106,7 +106,8 @@ def _role(sky: Sky, slot: int, line: Array, place: int, tick: Tick, work: Work) 
     if message.repeat or unsure or _is_doubled(tracks, message):  # its place says nothing of when
         message.lead_s, message.steady = math.nan, False
     now = tick.now
-    if _is_forgotten(aircraft, message, now) or _is_passed(sky, aircraft, message, tick, work):
+    old = _is_forgotten(aircraft, message, now) or _is_behind_its_twin(aircraft, tracks, message)
+    if old or _is_passed(sky, aircraft, message, tick, work):
         if message.third != NONE and message.fit == NONE and now - message.claim.time < SETTLE_S:
             aircraft.crowd_at, aircraft.main_generation = now, 0  # prompt feeders passed the crowd
         return Role.PASSED.value
@@ -125,6 +126,17 @@ def _is_doubled(tracks: Rows[Track], message: Message) -> bool:
     track = tracks[message.fit]
     crammed = track.messages > 2 + (track.motion.time - track.began) / _LEAST_INTERVAL_S
     return crammed or track.crowd.busy_until > message.claim.time - _SLACK_S
+
+
+@inner
+def _is_behind_its_twin(aircraft: Aircraft, tracks: Rows[Track], message: Message) -> bool:
+    """Whether only a feed of unknown delay puts it after the last message, which is another
+    transmitter's, while its place on its own track puts it before."""
+    if message.fit == NONE or not aircraft.last_spread_s < UNKNOWN_SPREAD_S <= message.spread_s:
+        return False
+    track = tracks[message.fit]
+    sooner = tracking.time_by_place(track, message) < aircraft.last_time
+    return sooner and track.generation != aircraft.last_generation
 
 
 @inner

@@ -137,19 +137,38 @@ def fit(tracks: Rows[Track], message: Message) -> None:
     claim.x, claim.y, claim.z = point
     latest = 0 if tracks[0].motion.time > tracks[1].motion.time else 1
     track, message.fit, message.lead_s = tracks[latest], which, math.nan
-    message.steady, speed = False, motion.velocity(track.motion)
-    speed2 = dot(speed, speed)
-    if which == 1 - latest or speed2 < max(_HOVERING_M_S**2, 4.0 * track.motion.speed_m2_s2):
+    message.steady = False
+    if which == 1 - latest:
         return
     if which == NONE:
         point = decode_on(track, message.body)[2]
+    message.lead_s, speed_m_s = _lead_s(track, point)
+    if not math.isnan(message.lead_s):
+        message.blur_s = _PLACE_NOISE_M / speed_m_s
+        message.steady = which == latest and track.messages >= _STEADY and speed_m_s > _BRISK_M_S
+
+
+@inner
+def time_by_place(track: Track, message: Message) -> float:
+    """Of a message that fits this track. NaN unless the track is steady."""
+    lead_s, speed_m_s = _lead_s(track, (message.claim.x, message.claim.y, message.claim.z))
+    steady = track.messages >= _STEADY and speed_m_s > _BRISK_M_S
+    return track.motion.time + lead_s if steady else math.nan
+
+
+@inner
+def _lead_s(track: Track, point: Point) -> tuple[float, float]:
+    """Also the track's speed."""
+    speed = motion.velocity(track.motion)
+    speed2 = dot(speed, speed)
+    if speed2 < max(_HOVERING_M_S**2, 4.0 * track.motion.speed_m2_s2):
+        return math.nan, 0.0
     step = minus(point, (float(track.x), float(track.y), float(track.z)))
     along_s, flown_s2 = dot(step, speed) / speed2, dot(step, step) / speed2
     width_m = 300.0 + _TURN_M_S2 * flown_s2 / 2.0
     if (flown_s2 - along_s * along_s) * speed2 < width_m * width_m and flown_s2 < _PATH_S**2:
-        message.lead_s = math.copysign(math.sqrt(flown_s2), along_s)
-        message.blur_s = _PLACE_NOISE_M / math.sqrt(speed2)
-        message.steady = which == latest and track.messages >= _STEADY and speed2 > _BRISK_M_S**2
+        return math.copysign(math.sqrt(flown_s2), along_s), math.sqrt(speed2)
+    return math.nan, 0.0
 
 
 @inner
