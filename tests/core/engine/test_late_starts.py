@@ -74,7 +74,6 @@ def test_a_slower_path_and_the_return_of_the_faster_break_no_promise(world, chan
     assert breaches(world, change(slower_s)) == {}
 
 
-@pytest.mark.xfail(reason="slower-path-misorders", strict=True, raises=AssertionError)
 def test_a_slower_second_path_keeps_the_order_with_no_counters(world):
     world = copy.copy(world)
     world.frames = world.frames[world.frames["server_time"] < START + 60]

@@ -384,7 +384,6 @@ def test_a_twins_message_from_a_moment_later_does_not_pass_one_that_a_stalled_no
     assert None in (earlier, later) or earlier < later
 
 
-@pytest.mark.xfail(reason="two-transmitters-out-of-order", strict=True, raises=AssertionError)
 def test_a_twin_that_only_a_feed_of_unknown_delay_hears_does_not_follow_later_messages():
     stage, other = Stage(), passing_by(40, 30)
     stage.model.radios["delay_spread_s"][7], stage.model.clocks["island"][7] = np.inf, 0
@@ -393,3 +392,12 @@ def test_a_twin_that_only_a_feed_of_unknown_delay_hears_does_not_follow_later_me
     stage.hold_back(1, 11.3)
     seqs = {verdict["frame"][8:22]: verdict["seq"] for verdict in stage.run()}
     assert (seqs[stage.frames[-1]] or 0) < seqs[stage.frames[-6]]
+
+
+def test_the_first_frames_of_unknown_feeds_are_late_if_they_lie_behind_the_track():
+    stage = Stage()
+    stage.model.radios["delay_spread_s"][5:], stage.model.clocks["island"][5:] = np.inf, 0
+    stage.fly(0, 4, by=range(3)).fly(4.5, 10, by=range(3))
+    stage.send(4, cruise(4), cruise(4), [5, 6, 7], flags=YOUNG)
+    stage.hold_back(3, 11)
+    assert [verdict["frame"][8:22] for verdict in late(stage.run())] == stage.frames[-1:]

@@ -77,3 +77,12 @@ def test_a_counter_that_steps_back_neither_gains_a_lag_nor_loses_its_queue(queue
     dated = copies["flags"] & CLOCKED != 0
     assert np.abs(copies["server_time"] - copies["lag_s"] - heard)[dated].max() < 0.2
     assert np.count_nonzero(~dated) < 30
+
+
+@pytest.mark.parametrize(("flush_s", "step_s"), [(1.5, 1), (1, 0.5)])
+def test_a_step_back_by_less_than_a_flush_is_no_lag(flush_s, step_s):
+    heard = heard_times(70)
+    frames = frames_of(flushed(heard, flush_s), counter(heard - step_s * (heard > START + 52.2)))
+    copies = take_all(frames).receptions[500:]
+    errors_s = np.abs(copies["server_time"] - copies["lag_s"] - heard[500:])
+    assert errors_s[copies["flags"] & CLOCKED != 0].max() < 0.2

@@ -14,7 +14,7 @@ above the floor. Frames that stray from the floor form a *run*, which ends when 
 A stream is in order until it shows otherwise. So a frame whose clock goes back is of a new run, and
 is as far behind as the frame before it. Only on a feed that has had stragglers is it one of those.
 
-A step back by less than the feed's usual lag makes no frame stray. It shows only in that no frame
+On such a feed, a step back by less than the usual lag makes no stray. It shows in that no frame
 *touches* the floor any more, so the floor is then lifted to meet them: soon if the clock was seen
 to go back, and otherwise once a queue would have eased. While `queues` sees a queue, only
 a clock that went back raises the floor.
@@ -40,7 +40,7 @@ NO_EPOCH: Final = -1
 LONGEST_STEP_S: Final = 30.0
 """A frame that is further out of order is from another clock."""
 
-_DISORDER_LASTS_S = 600.0
+_DISORDER_LASTS_S, _ORDERED_FRAMES, _ECHO_S = 600.0, 64, 0.02
 _LEAST_QUEUE_S = 0.6  # less lag may be a wait for a flush
 _DRIFT = 300e-6  # how fast the floor may rise; real clocks reach 140 ppm
 _JUMP_BACK_S = 0.3
@@ -76,6 +76,8 @@ TRACK = np.dtype(
         ("mean_lag_s", "f4"),
         ("least_lag_s", "f4"),  # since `touched`
         ("untouched_frames", "i4"),
+        ("ordered_frames", "i4"),  # the latest in a row
+        ("run_back_s", "f4"),  # by which the clock went back as the run began
         ("disorder_s", "f4"),  # how far out of order frames have lately come
         ("gained_s", "f4"),  # how far the clock has lately outrun the server's
         ("epoch", "i4"),  # names the floor; 0 until there is one
@@ -124,7 +126,8 @@ def follow(track: Record, cadence: Record, seconds: float, time: float) -> int:
     lag = time - seconds - track.floor
     queues.note_lag(track.queue, cadence, lag if track.epoch else 0.0, time)
     usual = min(0.15 + 3.0 * track.mean_lag_s, LIVE_S)
-    if track.epoch and -max(usual, 0.6) <= lag <= usual + _DRIFT * (time - track.seen):
+    near = -max(usual, 0.6) <= lag <= usual + _DRIFT * (time - track.seen)
+    if track.epoch and near and not _follows_step(track, seconds, time, lag):
         _stay(track, seconds, time, lag)
         return int(track.epoch)
     return _stray(track, seconds, time, lag)
@@ -165,6 +168,16 @@ def has_leapt(track: Record) -> bool:
 
 
 @inner
+def _follows_step(track: Record, seconds: float, time: float, lag: float) -> bool:
+    """Whether a long stream in order went back, and no frame since has been too prompt for that."""
+    if track.ordered_frames < _ORDERED_FRAMES or not _is_orderly(track, time):
+        return False
+    if track.run_frames and track.run_went_back:
+        return bool(lag > max(track.run_back_s, _JUMP_BACK_S) - _TOUCHING_S)
+    return bool(seconds < track.last_s - _JUMP_BACK_S)
+
+
+@inner
 def _stay(track: Record, seconds: float, time: float, lag: float) -> None:
     lag -= _lift(track, seconds, time, lag)
     elapsed = time - track.seen
@@ -182,6 +195,8 @@ def _stay(track: Record, seconds: float, time: float, lag: float) -> None:
 def _explain(track: Record, seconds: float, time: float) -> None:
     """Note a frame that the floor accounts for, whether prompt or queued."""
     track.gained_s = max(track.gained_s - 0.5 * (time - track.last_time), 0.0)
+    in_order = seconds > track.last_s - _ECHO_S
+    track.ordered_frames = min(track.ordered_frames + 1, _ORDERED_FRAMES) * in_order
     track.last_s, track.last_time = seconds, time
 
 
@@ -189,7 +204,7 @@ def _explain(track: Record, seconds: float, time: float) -> None:
 def _lift(track: Record, seconds: float, time: float, lag: float) -> float:
     """Lift a floor that frames no longer touch. Returns by how much."""
     steps = not track.stepped and track.newest - seconds > track.disorder_s + _TOUCHING_S
-    if lag <= _TOUCHING_S or steps:
+    if lag <= _TOUCHING_S or (steps and track.disorder_s < _JUMP_BACK_S):
         _touch(track, time)
         track.stepped = lag > _TOUCHING_S
         return 0.0
@@ -233,7 +248,7 @@ def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
     else:
         track.run_floor = track.run_level = offset
         track.run_since, track.run_frames = time, 1
-        track.run_went_back = went_back
+        track.run_went_back, track.run_back_s = went_back, track.last_s - seconds
         track.run_carried = offset - (_queue_s(track, offset, time) if orderly * went_back else 0.0)
         track.run_epoch += 1
     if _run_is_floor(track, offset, time):
@@ -257,7 +272,8 @@ def _queue_s(track: Record, offset: float, time: float) -> float:
     """How far behind the feed was as its clock stepped. A restart or a silence may end a queue."""
     lag_s = track.last_time - track.last_s - track.floor
     at_once = time < track.last_time + LIVE_S and offset - lag_s < track.floor + LONGEST_STEP_S
-    return float(lag_s) if at_once and lag_s > _LEAST_QUEUE_S else 0.0
+    queued = lag_s > _LEAST_QUEUE_S and time > track.queue.empty_at + LIVE_S
+    return float(lag_s) if at_once and queued else 0.0
 
 
 @inner

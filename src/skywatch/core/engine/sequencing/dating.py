@@ -75,7 +75,7 @@ def _sent_at(
 ) -> tuple[float, float]:
     if copy.flags & (BACKLOG | CLOCKED) == BACKLOG:
         return float(heard), UNKNOWN_AGE_S  # at the latest
-    delay_s, spread_s = 0.0, UNKNOWN_SPREAD_S
+    delay_s, spread_s, tied = 0.0, UNKNOWN_SPREAD_S, False
     if copy.receiver < len(feeds):
         feed = feeds[copy.receiver]
         detour_s = paths.detour_s(feed, copy.connection, heard - reading_s)
@@ -86,7 +86,8 @@ def _sent_at(
         else:
             delay_s = feed.delay_s + detour_s
             spread_s = max(feed.spread_s, _DETOUR_DOUBT * abs(detour_s))
-    if copy.flags & YOUNG:
+        tied = not feed.queued and abs(heard - delay_s - feed.zero - reading_s) < SAME_S
+    if copy.flags & YOUNG and not (tied and copy.lag_s < LONGEST_BATCH_S):
         spread_s = max(spread_s, UNKNOWN_SPREAD_S)
     return float(heard - delay_s), spread_s
 

@@ -50,9 +50,11 @@ def is_doubted(aircraft: Aircraft, message: Message, copies: Rows[Copy], feeds: 
         return False
     agreeing = 0
     for copy in copies[message.copies : message.copies + message.count]:
-        upset = copy.flags & (HEARSAY | YOUNG) or (copy.counter and not copy.flags & CLOCKED)
+        sent, spread_s = copy_sent_at(copy, feeds)
+        new = copy.flags & YOUNG and spread_s >= UNKNOWN_SPREAD_S
+        upset = new or copy.flags & HEARSAY or (copy.counter and not copy.flags & CLOCKED)
         if not upset and feeds[copy.receiver].footing != Footing.BEHIND.value:
-            agreeing += abs(copy_sent_at(copy, feeds)[0] - time) < LIVE_S
+            agreeing += abs(sent - time) < LIVE_S
     return agreeing < 2
 
 
@@ -68,6 +70,7 @@ def take_back(aircraft: Aircraft, message: Message, copies: Rows[Copy], tick: Ti
             claim.time, message.spread_s, message.clocked = sent, spread_s, True
             return True
     near = SAME_S < message.lead_s < _SLOWEST_SHARE * (claim.time - aircraft.last_time - LIVE_S)
+    near &= message.footing != Footing.TIED.value
     if near and (
         _jumps_queue(aircraft, message) or _is_counted(aircraft, own[0], message.lead_s, tick)
     ):

@@ -44,14 +44,20 @@ _YOUNG_JUMP_S = 12.0
 
 @inner
 def next_in_order(sky: Sky, open_: Array, clocks: Array) -> int:
-    best = NONE
+    best, waiting = NONE, 0
     for index in open_:
         message = sky.messages[index]
         if message.judged:
             continue
+        waiting += 1
         if message.placed:
             return int(index)
         if best == NONE or precedence.goes_before(message, sky.messages[best], sky.copies, clocks):
+            best = index
+    for index in open_[: len(open_) * (waiting > 2)][::-1]:  # arrivals may have passed over a proof
+        message = sky.messages[index]
+        rival = index != best and not message.judged
+        if rival and precedence.shown_order(message, sky.messages[best], sky.copies, clocks) > 0:
             best = index
     return best
 
@@ -67,12 +73,6 @@ def is_overtaken(
     """
     first_seen = message.first_seen if message.prompt else message.claim.time - SETTLE_S
     since = first_seen + precedence.TOGETHER_S
-    if not message.clocked and message.spread_s >= UNKNOWN_SPREAD_S:
-        for index in open_:  # a faster connection may have brought it to such a node too
-            other = sky.messages[index]
-            sure = other.judged and other.spread_s < UNKNOWN_SPREAD_S
-            if sure and precedence.leads_in_every_stream(message, other, sky.copies):
-                return True
     if aircraft.latest_seen < since:
         return False
     passed = aircraft.latest_seen >= message.first_seen + precedence.TOGETHER_S

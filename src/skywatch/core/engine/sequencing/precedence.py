@@ -86,6 +86,9 @@ def shown_order(message: Message, other: Message, copies: Rows[Copy], clocks: Ar
     by_time = _sign(apart_s, noise_s) if spread_s < UNKNOWN_AGE_S else 0
     if by_place and by_place == by_time:
         return by_place
+    counted = message.clocked and other.clocked and spread_s < UNKNOWN_AGE_S
+    if counted and abs(placed_s - apart_s) < _FAR_S and by_place * apart_s > _FAR_S:
+        return by_place
     by_counter = _by_one_receiver(message, other, copies, apart_s, slack_s)
     if by_counter:
         return 0 if by_counter == -by_place and by_counter != by_time else by_counter
@@ -108,19 +111,6 @@ def shown_order(message: Message, other: Message, copies: Rows[Copy], clocks: Ar
 
 
 @inner
-def leads_in_every_stream(message: Message, other: Message, copies: Rows[Copy]) -> bool:
-    """Whether some connection brought both, and each that did brought `message` first."""
-    found = False
-    for own in copies[message.copies : message.copies + min(message.count, _VOTERS)]:
-        for others in copies[other.copies : other.copies + min(other.count, _VOTERS)]:
-            if (own.receiver, own.connection) == (others.receiver, others.connection):
-                if not _came_before(own, others):
-                    return False
-                found = True
-    return found
-
-
-@inner
 def is_passed(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> bool:
     """Whether a later message seems to have its `seq`. A mistake costs only a late verdict."""
     apart_s, lead_s = message.claim.time - aircraft.last_time, message.lead_s
@@ -137,6 +127,9 @@ def is_passed(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> bool:
     doubted = apart_s < (_TWIN_S if message.corroborated else _WAITING_S)
     unsure = message.spread_s >= UNKNOWN_SPREAD_S and not message.clocked
     doubted |= unsure and apart_s < SETTLE_S and lead_s > -SETTLE_S
+    rerouted = unsure and message.footing == Footing.STEADY.value
+    if rerouted and apart_s < _TWIN_S and not lead_s > _CLEAR_S:
+        return True  # no transponder sends so soon, so its new path is slower than is known
     unknown = message.footing < Footing.STEADY.value  # so its first frames may be of any age
     doubted |= unknown and copies[message.copies].flags & YOUNG != 0
     sure = message.third != NONE and message.clocked and message.spread_s < ROUGH_S

@@ -97,7 +97,8 @@ COUNTER: Final = np.dtype(
         ("fresh", "f8"),  # the same by recent arrivals alone
         ("usual", "f8"),  # and by its own alone, so that a steady delay is no move
         ("last", _ANCHOR),  # its leading connection's last copy
-        ("marks", _ANCHOR, 2),  # two of the last few seconds, the later first
+        ("marks", _ANCHOR, 2),  # the promptest since `marked_at`, and of the spell before
+        ("marked_at", "f8"),
         ("proven", _ANCHOR),  # the last that bore out a tie, which shows the receiver's path
         ("late", behind.LATENESS),
         ("missed_by", "u4"),
@@ -281,8 +282,10 @@ def _leads(counter: Record, radio: Record, copy: Record, reading_s: float) -> bo
     elif _outlived(counter, radio, copy, reading_s):
         upset(counter, copy.server_time)
     _hold(last, copy, reading_s)
-    if not marks[0].held or copy.server_time > marks[0].seen + _MARKED_EVERY_S:
+    if not marks[0].held or copy.server_time > counter.marked_at + _MARKED_EVERY_S:
         marks[1] = marks[0]
+        marks[0], counter.marked_at = last, copy.server_time
+    elif last.seen - reading_s < marks[0].seen - marks[0].reading_s:
         marks[0] = last
     return True
 
