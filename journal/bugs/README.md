@@ -26,7 +26,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [guessed-bytes-outvote](guessed-bytes-outvote.md): A feeder that knows a message's bytes beforehand takes its verdict
 - [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
 - [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
-- [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
 - [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
@@ -233,6 +232,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [jittery-feeds-merge-repeats](jittery-feeds-merge-repeats.md): Feeds that flush slowly left repeats with no verdict
 - [joining-gives-dead-answers](joining-gives-dead-answers.md): Joining could give a dead UUID, or a link that browsers refuse
 - [jamming-outlasts-jammer](jamming-outlasts-jammer.md): Aircraft that never regained their fix kept an event open after the jammer stopped
+- [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 - [jump-with-altitude-missed](jump-with-altitude-missed.md): Without clocks, a jump that also dropped its altitude was missed or misplaced
 - [lagging-shards-false-alerts](lagging-shards-false-alerts.md): Shards that fell behind starved the calibrator, and honest aircraft were alerted
 - [lanes-beyond-1024-unlisted](lanes-beyond-1024-unlisted.md): Only the first 1,024 lanes were listed

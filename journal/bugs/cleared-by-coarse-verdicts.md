@@ -11,6 +11,7 @@ That left an aircraft that was spoofed on entering, or that turned during a spoo
 look alike. But staying open is safe in both, so we turned the rule round: the fingerprint clears only a claim that has jumped back to within 1 to 3 km of a reckoning.
 
 **Cost.** Without clocks those incidents now close only as `unheard`, and their verdicts stay `insufficient_coverage`. So does one that is open across a change of engine, which carries no reckoning.
+An independent test measured it: of 20 aircraft that wandered for 150 s under a circling spoof, 7 were cleared, where 2335af33 clears all. A test stages that turn and a shrunken spoof with the same receptions.
 
 **Not taken.** We first asked 3 km of arrival times too. That kept open the incidents of aircraft that declare a poor position, and arrival times measure a remaining offset anyway.
 

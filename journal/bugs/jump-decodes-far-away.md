@@ -1,6 +1,6 @@
 # A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 
-Open for the routing of a lone far frame. Found by an independent test of 713cac0.
+The routing of a lone far frame is a limit. Found by an independent test of 713cac0.
 
 - **Promises:** `lat` and `lon` are the claim, or null. An operator is sent every verdict that claims its region.
 - **Trigger:** a claim jumps 150 or 600 km and back. It is more frequent if its hearers' feeds stall, and come back 0.4 s apart.
@@ -18,4 +18,4 @@ A cluster whose runs had shown 5 and 22 in 14,755 messages showed none.
 **What is left.** A verdict with no place goes by its likeliest one. For a lone frame from 600 km away that is not the claim, so 2.5% of those verdicts were routed over a degree from it, as before.
 One frame reads alike in every zone, so sending it to each reading's operator would give nearly all of them a foreign verdict.
 
-Tests: tests/core/engine/test_guesses.py, which has an expected failure for the lone frame.
+Tests: tests/core/engine/test_guesses.py, which stages two lone frames a zone apart, with the same receptions. Both are `insufficient_coverage` with no place, and are routed to the reading nearest their hearers.

@@ -24,4 +24,20 @@ A twin at another height that takes over on the very beat now gets an incident t
 `test_a_twin_at_another_height_that_takes_over_on_the_very_beat_is_never_confirmed` in tests/core/engine/test_witnesses.py has that world. Without calibrated clocks its
 receptions differ only in the heights from those of `test_without_clocks_a_jump_is_alerted_though_its_altitude_jumps_too`, so one of the two must be answered wrongly. The spoof is far likelier.
 
-Both worlds also have a test of "no incident", which is expected to fail. Nothing has been tried beyond the longer wait above.
+Both worlds also have a test of "no incident", which is expected to fail.
+
+## Signal levels, tried and undone
+
+A spoof moves the claim and not the aircraft, so each receiver should go on hearing it as loudly. d29cfaaf compared the old track's last tally with the first messages after the jump, and excused the jump if most levels had changed.
+
+| no counters | without | with |
+| --- | --- | --- |
+| 480 twins made to take over, 20 receivers in 400 km: incidents | 435 | 276 |
+| the same, 14 receivers in 900 km | 398 | 375 |
+| jumps in `unbatched` and `no-clocks-untrained`: alerted in 5 s | 98; 81% | 98; 81% |
+| 90 jumps that come with a step of 4 dB | 90 | **7** |
+| 60 jumps during which the aircraft banks, by up to 6 dB | 47 | **14** |
+
+Our simulators never bank, so it seemed free. An independent test found the last two rows within minutes, and it was undone: a spoofed aircraft that turns is far commoner than such a twin.
+
+`test_a_twin_that_takes_over_as_loudly_with_no_counters_sends_just_what_a_jump_does` stages both worlds with the same receptions. No answer is right in both, so this stays open.

@@ -278,22 +278,13 @@ def test_slow_feeds_that_fill_the_gaps_of_the_others_are_no_flicker(late_s):
     assert not stage.incidents
 
 
-def levels_change_at_a_jump(receivers, steps_db):
-    stage, other = Stage().fly(0, 20, by=range(4), clocked=False), passing_by(40, 30)
-    for receiver in range(4):
-        signal = round(60 * 10 ** (steps_db[receiver] * (receiver < receivers) / 20))
-        stage.fly(20.25, 40, other, other, [receiver], clocked=False, signal=signal)
+@pytest.mark.parametrize("signals", [(35, 35, 35, 35), (120, 100, 35, 30)], ids=["weaker", "banks"])
+def test_without_counters_a_jump_is_alerted_though_its_levels_change(signals):
+    stage, claim = Stage().fly(0, 20, by=range(4), clocked=False), partial(cruise, north_km=30)
+    for receiver, signal in enumerate(signals):
+        stage.fly(20, 30, claim, by=[receiver], clocked=False, signal=signal)
     stage.run()
-    return stage
-
-
-def test_a_twin_that_takes_over_is_told_by_its_signal_levels():
-    assert not levels_change_at_a_jump(4, (6, -5, 4, -7)).incidents
-
-
-@pytest.mark.parametrize(("receivers", "steps_db"), [(4, (3, -3, 2, 3)), (2, (12, -12, 0, 0))])
-def test_neither_fading_nor_two_feeders_levels_hide_a_jump(receivers, steps_db):
-    assert opened(levels_change_at_a_jump(receivers, steps_db))
+    assert [change.issued - T0 < 25 for change in opened(stage)] == [True]
 
 
 def test_a_twin_that_was_outvoted_has_not_jumped_when_the_crowd_goes_over_to_it():

@@ -6,7 +6,8 @@ from functools import partial
 import numpy as np
 import pytest
 
-from tests.core.engine.stage import T0, Stage, cruise, near
+from tests.core.engine.stage import T0, Stage, cruise, near, passing_by
+from tests.core.engine.test_repeats import assert_alike, without_counters
 from tests.support import skies as h
 
 
@@ -148,3 +149,15 @@ def test_steady_spoofs_of_720_m_are_not_cleared_by_verdicts_that_cannot_see_them
     result = h.score(sky)
     assert len(result.opened()) >= 4
     assert not result.alerts_of(*flights, state="closed")
+
+
+def test_without_counters_a_turn_during_a_spoof_looks_like_a_spoof_that_shrinks_and_stays_open():
+    def world(afterwards):
+        stage = Stage().fly(0, 20, clocked=False)
+        stage.fly(20, 170, passing_by(400, 400), clocked=False)
+        return without_counters(stage.fly(170, 300, turned, afterwards, clocked=False))
+
+    turned = partial(cruise, east_km=-15, north_km=20)
+    honest, shrunk = world(turned), world(cruise)
+    assert_alike(honest, shrunk)
+    assert endings(honest) == [None]

@@ -37,3 +37,15 @@ def test_nor_does_one_from_just_beyond_the_horizon():
 @pytest.mark.xfail(reason="duct-without-clocks", strict=True, raises=AssertionError)
 def test_nor_one_that_reaches_just_the_nearest_receivers():
     assert_only_the_spoof_is_alerted(False, 2, hearers=8, km=600, by="lon")
+
+
+def test_a_low_aircraft_that_claims_to_cruise_far_away_does_not_pass_for_ducted():
+    sky = h.Sky(2, 180)
+    sky.add_receivers(80, 200)
+    sky.remove_clocks()
+    sky.add_traffic(30, 200)
+    for east, north in sky.random.uniform(-150, 150, (20, 2)):
+        course = h.straight(east, north, 0, 200, at=120)
+        claim = h.shifted(course, h.step(800, 0))
+        sky.add_flight(course, claim=claim, alt_m=500, alt_error_m=lambda _: 10_000, start=120)
+    assert len(h.score(sky).opened()) >= 11  # the rest fit no rival at their claimed height

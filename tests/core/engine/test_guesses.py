@@ -101,9 +101,17 @@ def test_one_pair_of_clocks_convicts_nobody_among_messages_that_fit_neither_plac
     assert bool(stage.incidents) == alerted
 
 
-@pytest.mark.xfail(reason="jump-decodes-far-away", strict=True, raises=AssertionError)
-def test_a_lone_far_frame_reaches_the_operator_of_its_claim():
-    stage = hold(Stage().fly(0, 10).fly(10.5, 30), 10, 10.5, 20, far)
-    stage.run()
+def test_a_lone_far_frame_has_no_place_and_is_routed_near_its_hearers():
+    """A claim one zone nearer sends the same. There 36 zones go round the earth, and not 31."""
+    stage, nearer = (
+        hold(Stage().fly(0, 10).fly(10.5, 30), 10, 10.5, 20, claim)
+        for claim in (
+            far,
+            lambda t: (far(t)[0] - 6, far(t)[1] * 31 / 36),
+        )
+    )
+    assert_alike(stage, nearer)
+    (verdict,) = late(stage.run())
+    assert (verdict["lat"], verdict["verdict"]) == (None, "insufficient_coverage")
     rows = np.concatenate([outcome.verdicts for outcome in stage.outcomes])
-    assert rows["route_lat"][rows["late"]] == pytest.approx(far(10)[0], abs=1)
+    assert rows["route_lat"][rows["late"]] == pytest.approx(cruise(10)[0], abs=3)

@@ -11,6 +11,7 @@ from skywatch.base.geo import to_point
 from skywatch.core.intake.records import BACKLOG
 from skywatch.core.model.zones import ZONE, ZoneKind
 from tests.core.engine.stage import HEAD, T0, Stage, cruise, first, kinds, near
+from tests.core.engine.test_repeats import assert_alike, without_counters
 
 PAIR = (0, 3)
 
@@ -105,6 +106,17 @@ def test_a_twin_at_another_height_that_takes_over_on_the_very_beat_is_never_conf
     stage = clockless().fly(0, 20).fly(20, 90, north(20), north(20), alt_m=7000)
     stage.run()
     assert is_only_unconfirmed(stage, "a second aircraft")
+
+
+@pytest.mark.parametrize("alt_m", [7000, 10_000])
+def test_a_twin_that_takes_over_as_loudly_with_no_counters_sends_just_what_a_jump_does(alt_m):
+    twin, jump = (
+        Stage().fly(0, 20, clocked=False).fly(20, 90, north(20), truth, alt_m=alt_m, clocked=False)
+        for truth in (north(20), cruise)
+    )
+    assert_alike(without_counters(twin), without_counters(jump))
+    twin.run()
+    assert is_only_unconfirmed(twin, "a second aircraft")
 
 
 @pytest.mark.xfail(reason="level-twins-convicted", strict=True)

@@ -236,6 +236,15 @@ def test_receivers_that_dropped_out_are_not_counted_as_silent():
     assert missing(dropped_out=False) >= 3
 
 
+def test_nor_are_feeds_with_no_counter_that_a_full_buffer_keeps_behind():
+    crowd = Crowd()
+    crowd.off = set(thinned := crowd.nearest(cruise(0), 5))
+    crowd.model.radios["delay_s"][thinned] = crowd.model.radios["behind_s"][thinned] = 3
+    crowd.fly(0, 20).off = set()
+    crowd.run()
+    assert not np.concatenate([outcome.verdicts for outcome in crowd.outcomes])["missing"].any()
+
+
 def test_silence_alone_never_convicts():
     """As when a transponder's antenna fails, or interference deafens a whole region."""
     crowd = Crowd()

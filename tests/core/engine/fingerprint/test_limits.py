@@ -5,7 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 
-from benchmarks.fingerprint_odds import dragged, shaded
+from benchmarks.fingerprint_odds import dragged, shaded, shifted
 from tests.support import skies as h
 
 
@@ -135,3 +135,15 @@ def test_at_most_1_in_20_mirror_images_between_the_rings_is_clean():
 def test_mirror_images_100_km_out_are_not_clean(seed, shadow_db):
     far = [row for row in mirrored_across_a_strip(seed, shadow_db) if row["sent"].error_km >= 100]
     assert len(far) > 5000 and not h.clean(far)
+
+
+@pytest.mark.parametrize("queued_s", [1.2, 3])
+def test_lines_that_always_drop_most_frames_mislead_nobody(queued_s):
+    sky = shifted(1, 2)
+    sky.remove_clocks()
+    for receiver in sky.receivers[:10]:
+        receiver.delay_s, receiver.dropped = queued_s, 0.6
+    result, honest = h.score(sky), [flight for flight in sky.flights if not flight.claim]
+    h.require_working(result, honest, share=0.1)
+    far = [row for row in result.verdicts if row["sent"].error_km >= 100]
+    assert len(far) > 5000 and not h.clean(far) and not result.alerts_of(*honest)

@@ -62,3 +62,13 @@ def test_it_is_published_only_once_every_machine_can_read_it(saved, monkeypatch)
         read = decode_version(read, written.number, entry)
         assert ("stretch" in read.arrays) == (in_force == 2)
         assert len(read_cells(read)[1].stretch) == rows
+
+
+def test_weak_transponders_on_one_side_of_a_town_are_no_shade(tmp_path):
+    sky = h.Sky(1, 200)
+    sky.add_receivers(12, 30)
+    sky.remove_clocks()
+    for flight in sky.add_traffic(70, 200):
+        flight.power_db = -8 * (flight.course(100)[1] < 0)
+    h.score(sky, "--save-model", str(tmp_path))
+    assert not len(Model.load(tmp_path).cells.stretch)

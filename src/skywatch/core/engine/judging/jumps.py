@@ -18,7 +18,6 @@ from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Claim, Copy
 from skywatch.core.engine.judging import kinematics, standing
 from skywatch.core.engine.judging.context import Tick, Work
-from skywatch.core.engine.judging.fingerprint import tally, voice
 from skywatch.core.engine.judging.fingerprint.jump import compare
 from skywatch.core.engine.judging.fingerprint.rivals import LONG_JUMP_KM
 from skywatch.core.engine.judging.reasons import Reason, confirms
@@ -37,7 +36,6 @@ from skywatch.core.engine.sequencing.position.tracks import (
 )
 from skywatch.core.engine.sequencing.records import ADRIFT_S, NONE, Message, is_adrift
 from skywatch.core.intake.records import BACKLOG
-from skywatch.core.model.cells import WINDOW
 
 OUTLAST_GLITCH = 4  # positions go out at least 0.4 s apart, so this many span over a second
 GLITCH_S = 1.25  # a second, and the most that three messages can span beyond it
@@ -109,8 +107,6 @@ def test(
     timed = unfit = compared = kept = 0
     total_chi2 = most_chi2 = total_llr = 0.0
     rivals.begin(work.debts)
-    since_jump, crowd = tick.scratch.tally[0], tick.crowd
-    tally.begin(since_jump, near.began)
     for place in range(count):
         message = sky.messages[work.open[place]]
         time, here = message.claim.time, decode_on(near, message.body)[2]
@@ -126,10 +122,8 @@ def test(
         if comparable and witnesses >= 2 and _is_dated(message, sky.copies, tick.feeds):
             heard, there = work.heard[:witnesses], motion.predict(old.motion, time)
             height_km = 1e-3 * max(near.alt_m, old.alt_m)  # a lower one may be false too
-            total_llr += compare(heard, here, there, height_km, crowd, tick.scratch)
+            total_llr += compare(heard, here, there, height_km, tick.crowd, tick.scratch)
             compared, kept = compared + 1, kept | _kept_hearers(old, heard)
-            if compared <= WINDOW:
-                tally.add(since_jump, message.claim, heard, witnesses, crowd.masts, crowd.radios)
     reason = Reason.NONE.value
     if decoded and total_chi2 < -_TOTAL_CHI2:  # a spoof has ended, whoever fails to time it later
         near.leap_m = 0.0
@@ -144,8 +138,7 @@ def test(
             missed = old.well_heard > _WELL_HEARD or _are_two(kept)  # or it may just be unheard
             soon = near.began - old.motion.time < _TESTED_S
             unbroken = (missed and soon) or standing.is_crawling(near)
-            twin = voice.is_another(old.fingerprint.tally, since_jump, crowd)
-            if total_llr > (NOT_AGAINST if unbroken else FAVOURED) * compared and not twin:
+            if total_llr > (NOT_AGAINST if unbroken else FAVOURED) * compared:
                 reason = Reason.JUMP.value
     # Among messages that fit neither place, such as a twin's, one pair of clocks may fit by chance.
     if (

@@ -13,11 +13,11 @@ from skywatch.base.geo import Point, distance_m, dot, east_north_up, to_lat_lon
 from skywatch.base.jit import inner
 from skywatch.base.rows import Float32, Float64, Int16, Row, Rows, dtype_of
 from skywatch.core.engine.copies import Copy
-from skywatch.core.engine.judging.fingerprint import rivals
+from skywatch.core.engine.judging.fingerprint import ducts, rivals
 from skywatch.core.engine.judging.fingerprint.crowd import Crowd
 from skywatch.core.engine.judging.fingerprint.likelihood import aim, fit, fit_rivals
 from skywatch.core.engine.judging.fingerprint.link import decades
-from skywatch.core.engine.judging.fingerprint.locate import locate, put, search
+from skywatch.core.engine.judging.fingerprint.locate import locate, put
 from skywatch.core.engine.judging.fingerprint.panel import (
     LEVEL,
     Scratch,
@@ -59,15 +59,7 @@ _MOST_ABSENT: Final = 1.0
 _LOUD_KM: Final = 70.0
 _AMONG_SPREADS: Final = 1.5  # from the hearers' centre, within which they stand on all sides
 
-_DUCT_M: Final = 1.2e6  # the longest
-_DUCTED_FIT: Final = -3.5
-"""Nats for each hearer. A spoofed aircraft is heard as any other is, and so fits its true place far
-better than this. A duct picks its own hearers, and fits no place."""
-_ON_THE_WAY_M, _ON_THE_WAY_FIT = 20e3, -2.9
-"""A duct that reaches only the nearest receivers half fits a place between them and the claim."""
-_LOW_HEIGHTS_KM: Final = (0.4, 1.5)  # at which it may be, whatever it claims
-_EXTRA_IF_LOW: Final = 1.0  # since a low place explains a duct's silent receivers too
-_FIT_RENEWED: Final = 0.3
+_FIT_RENEWED: Final = 0.3  # by each tally, since one of a duct's many will fit by chance
 
 
 class Finding(Row):
@@ -218,24 +210,23 @@ def _weigh(
     finding.doubt = finding.suspect or finding.strength > _DOUBT
     loud = _is_loud(panel[:hearers], crowd)
     if finding.suspect or unlocated:
-        may_be_ducted = _may_be_ducted(state, panel[:hearers], distance_m(claim, centre))
+        may_be_ducted = ducts.is_beyond_horizon(panel[:hearers], distance_m(claim, centre))
+        may_be_ducted &= not (loud or rivals.has_jumped(state.rivals))
         true, true_km, finding.radius_km = locate(scratch, hearers, size, centre, height_km, crowd)
         finding.true_lat, finding.true_lon = to_lat_lon(true)
-        if finding.suspect and may_be_ducted and not loud:
+        if finding.suspect and may_be_ducted:
             put(scratch.places[0], true, 0.0, 0.0)
             fit(scratch, hearers, size, 1, true_km, aim(panel, size, true, true_km, crowd), crowd)
-            nearer_m = distance_m(claim, centre) - distance_m(claim, true)
-            best = scratch.places[0].fit
-            for low_km in _LOW_HEIGHTS_KM:
-                low = search(scratch, hearers, size, centre, low_km, crowd)[2]
-                best = max(best, low - _EXTRA_IF_LOW * hearers)
-            finding.suspect = _fits_a_place(state, best / hearers, nearer_m)
+            spare = ducts.spare_fit(scratch, hearers, size, claim, centre, crowd)
+            state.fit += (spare - state.fit) * (_FIT_RENEWED if state.fit else 1.0)
+            finding.suspect = state.fit > 0.0
     elif not (finding.doubt or state.heightless or _is_outnumbered(panel[:size], hearers)):
         lacking = max(_WELL_HEARD_COPIES - copies_per_message(tally), 0.0)
         needed = crowd.margin + _MARGIN_PER_COPY * lacking
         needed += _MARGIN_IF_UNEXPLAINED * state.rivals.unexplained
         among_them = loud and distance_m(claim, centre) < 1e3 * _AMONG_SPREADS * spread_km
-        blind = state.untaught or (_is_shaded(panel[:hearers], crowd) and not among_them)
+        plain = among_them and state.rivals.tallies > 1
+        blind = state.untaught or (_is_shaded(panel[:hearers], crowd) and not plain)
         if hearers >= 3 and not blind and tally.margin > needed:
             finding.resolution_km = rivals.ruled_out_km(
                 state.rivals, crowd.lasting, crowd.least_lasting
@@ -306,23 +297,6 @@ def _is_outnumbered(panel: Rows[Witness], hearers: int) -> bool:
     for witness in panel[hearers:]:
         expected += witness.say * (1.0 - exp(float(witness.fit[rivals.CLAIM])))
     return expected > _MOST_ABSENT * hearers
-
-
-@inner
-def _may_be_ducted(state: Fingerprint, hearers: Rows[Witness], from_hearers_m: float) -> bool:
-    beyond_horizon = 0
-    for witness in hearers:
-        beyond_horizon += witness.band <= 0 or witness.sight <= 1
-    in_duct = 2 * beyond_horizon > len(hearers) and from_hearers_m < _DUCT_M
-    return in_duct and not rivals.has_jumped(state.rivals)
-
-
-@inner
-def _fits_a_place(state: Fingerprint, best_fit: float, nearer_claim_m: float) -> bool:
-    """By the mean of its latest tallies, since one of a duct's many will fit by chance."""
-    spare = best_fit - (_ON_THE_WAY_FIT if nearer_claim_m > _ON_THE_WAY_M else _DUCTED_FIT)
-    state.fit += (spare - state.fit) * (_FIT_RENEWED if state.fit else 1.0)
-    return state.fit > 0.0
 
 
 @inner

@@ -12,7 +12,7 @@ from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Float32, Float64, Grid, Int32, Row, Rows, UInt8, UInt32, dtype_of
 from skywatch.core.engine.judging.fingerprint.crowd import MOST_LISTED, Crowd, square_of
 from skywatch.core.engine.judging.fingerprint.link import band_of, range_km
-from skywatch.core.engine.judging.fingerprint.tally import MOST_HEARERS, TALLY, Tally, mean_level_db
+from skywatch.core.engine.judging.fingerprint.tally import MOST_HEARERS, Tally, mean_level_db
 from skywatch.core.engine.judging.listening import Span
 from skywatch.core.engine.judging.timing.mirror import across_line
 from skywatch.core.model.cells import COVERAGE, OUTCOME_OF_COUNT, WINDOW
@@ -96,12 +96,11 @@ class Scratch(NamedTuple):
     panel: Rows[Witness]  # hearers, then the silent
     places: Rows[Place]
     survey: Rows[Survey]
-    tally: Rows[Tally]
 
 
 def new_scratch() -> Scratch:
     panel = np.zeros(MOST_HEARERS + 2 * MOST_SILENT, WITNESS)
-    return Scratch(panel, np.zeros(MOST_PLACES, PLACE), np.zeros(1, SURVEY), np.zeros(1, TALLY))
+    return Scratch(panel, np.zeros(MOST_PLACES, PLACE), np.zeros(1, SURVEY))
 
 
 @inner
@@ -181,10 +180,13 @@ def read_level(witness: Witness, level_db: float, copies: int, crowd: Crowd) -> 
 
 @inner
 def _listened(span: Span, radio: Record, tally: Tally) -> bool:
-    """Nearly all of the tally will do, since slow feeds have not yet vouched for its very end."""
+    """Nearly all of the tally will do, since slow feeds have not yet vouched for its very end.
+
+    A feed that is behind, with no counter, may have a full buffer and be dropping frames unseen.
+    """
     since, through = span.since - radio.delay_s, span.through - radio.delay_s
     vouched_s = min(through, tally.end) - max(since, tally.start)
-    return vouched_s >= 0.7 * (tally.end - tally.start)
+    return vouched_s >= 0.7 * (tally.end - tally.start) and not radio.behind_s
 
 
 @inner
