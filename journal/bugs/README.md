@@ -271,6 +271,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [lost-segment-stops-backups](lost-segment-stops-backups.md): One lost archive file stopped every backup and removal for good
 - [lost-waits-for-settling](lost-waits-for-settling.md): `lost` waits for a backlog's message to settle
 - [lost-wrong-or-missing](lost-wrong-or-missing.md): `lost` came for an aircraft that was heard, and late verdicts left out its incident
+- [low-claim-tracks-mirror-image](low-claim-tracks-mirror-image.md): A false low altitude put a track on its mirror image
 - [machines-outage-hides-spoof](machines-outage-hides-spoof.md): A spoof that came and went while two machines were down was never alerted
 - [mark-covers-unseen-renewal](mark-covers-unseen-renewal.md): A mark on several incidents covered a renewal that nobody had seen
 - [mark-hides-new-spoof](mark-hides-new-spoof.md): A mark hid a new, far larger spoof of the same aircraft

@@ -44,4 +44,19 @@ That [later test](../drag-offs.md) convicted 9 of 192 drifts that stop at about 
 
 Neither cures it, and neither was taken.
 
-Tests: tests/core/engine/test_far_places.py. The last of test_growth.py is expected to fail.
+Of 12 convicted among 432 such drifts, nine were so within 5 s of stopping. The window too had eleven of them over 700 m out, so the filters are not all of it: 24 drifts among 84 aircraft probably bend the clocks.
+That error does not shrink with the clocks' noise, so the margin needs a floor in metres. No row applies to a claim that has more against it, as in a jam.
+
+| tried, on seeds 600 and 601 | convicted, of 432 | in 5 s: `everyday`; `coast-14` |
+| --- | --- | --- |
+| (before) | 12 | 95; 79% |
+| A disc that is 50 m wider | 3 | 94; 76% |
+| The estimate itself must be over 830 m | 3 | 93; 79% |
+| The same, over 800 m; over 780 m | 5; 8 | not measured |
+| **A disc that is 30 m wider** | 4 | see [the figures](../detection-against-its-aims.md) |
+
+At 830 and 800 m, fewer than ten of sixteen drags were alerted by 800 m, which test_far_places.py asks.
+
+**What is left.** Two drifts are convicted by their growth, and two by their steady misfit, over 30 s after they stopped.
+
+Tests: tests/core/engine/test_far_places.py, and the last of test_growth.py, of which one case is expected to fail.

@@ -1,6 +1,6 @@
 # A false altitude can be clean
 
-Open. Found by the `altitude` benchmark: on seeds 1000 and 1001, 1.3% of messages 6 km too high or low were `clean` at a finer resolution than that, and 30% of the spoofs had no alert in 30 s.
+Open for an altitude that is false with no step. Found by the `altitude` benchmark: on seeds 1000 and 1001, 1.3% of messages 6 km too high or low were `clean` at a finer resolution than that, and 30% of the spoofs had no alert in 30 s.
 
 **Cause.** Height shows only in the ranges of receivers that look steeply up. `resolution_km` is horizontal.
 
@@ -9,6 +9,12 @@ Open. Found by the `altitude` benchmark: on seeds 1000 and 1001, 1.3% of message
 | **Remember the altitude across a gap of 10 to 40 s** | A step in such a gap was clean, and is now alerted. The benchmark's 1.3% did not move. |
 | Widen the resolution by any step that was never borne out, and withhold `clean` while a refutation waits | Nor did these move it, and they were taken out. |
 
-So the benchmark's cleans follow no step that the engine saw. We did not trace them. A resolution that held every possible height would be kilometres for most honest aircraft, and was not built.
+We then traced them. In one world, 240 of 251 were of one aircraft that sent GNSS heights, whose steps were not followed at all. The rest came 120 s after the step, when it was forgotten.
 
-Tests: `test_an_altitude_that_steps_during_a_gap_is_never_clean` in tests/core/engine/test_witnesses.py. The last of test_false_altitudes.py is expected to fail.
+**Fix.** A track that gives only GNSS heights has their steps followed. A step withholds `clean` until it is undone or arrival times bear it out, however long that takes. On seeds 600 and 601, such cleans fell from 0.87 to 0.13%.
+
+**Cost.** An honest altitude that steps by 2 km and stays is not `clean` again until it passes near a receiver. Honest messages that are clean stayed at 90.9%.
+
+**What is left.** A false altitude with no step that was heard, far from receivers. A resolution that held every possible height would be kilometres for most honest aircraft, and was not built.
+
+Tests: `test_an_altitude_that_steps_during_a_gap_is_never_clean` in tests/core/engine/test_witnesses.py. `test_after_an_impossible_step_nothing_is_clean_until_it_is_undone` has the fix. The last of test_false_altitudes.py is expected to fail.

@@ -84,4 +84,23 @@ Three tests had asked for `confirmed` at the opening, on evidence that forgers c
 
 As many are framed as before. Three forgers and one honest clock give the bytes of three honest clocks and one feeder that covers for a spoof, so sparing the first would let one feeder hide the second.
 
+## When a spoof would need two liars
+
+Two clocks that agree on the claim cannot acquit it: one feeder can agree with any honest clock. But if five ranges meet nowhere even without any one, a spoof would need two liars. Three accusers then convict nobody whom two clocks back.
+
+| framed, of 60 victims, with 0; 1; 2; 3 honest clocks | before | now |
+| --- | --- | --- |
+| suddenly | 45; 9; 0; 0 | the same |
+| with the track | 45; 56; 42; 5 | 45; 56; 8; 2 |
+| as a drag | 47; 50; 20; 7 | the same |
+
+None is confirmed. The cost is that two feeders can now keep a spoof with no jump at `insufficient_coverage`, if just three honest clocks time it.
+A drag is convicted while its gap is so small that five ranges often meet, and forgers who know a site can meet that range at any size.
+
+## Confirming across messages
+
+The count of accusers needed five hearers of one message. But the question is only whether any three receivers could be behind all the pairs of clocks that contradict the claim, and those pairs may come from different messages.
+A pair counts after three such messages running. On seeds 600 and 601, true incidents confirmed rose from 88.4 to 90.3% in `everyday`, 60 to 66% on `coast-14`, and 82 to 88% in `jamming-drag`.
+Before that, 29 of the 62 unconfirmed ones that we read never had five clocks within a few seconds.
+
 Tests: `test_forgers_who_frame_an_aircraft_that_one_honest_receiver_hears_cannot_confirm_it` in tests/core/engine/test_witnesses.py, and tests/core/engine/test_accord.py, whose forgery from the start is expected to fail.

@@ -32,4 +32,8 @@ were doubted by 2 km and most of whose clocks had not been vouched for in a minu
 
 Tests: `test_without_clocks_a_small_jump_is_unconfirmed_and_takes_no_side` in tests/core/engine/test_broken_tracks.py flies both worlds. The three rows are in test_witnesses.py, test_confidence.py and test_jump_and_clock.py.
 
-Seeds 1000 to 1047 now have 14 of 288. That the honest messages after such an end are not `suspect` is expected to fail, in test_broken_tracks.py. The bolder judge has not been tried.
+Seeds 1000 to 1047 now have 14 of 288. That the honest messages after such an end are not `suspect` is expected to fail, in test_broken_tracks.py.
+
+We read three more. One had no clocks. In two, clocks that nobody had vouched for in a minute or more had parted steadily during the drag. They may not convict, but they can excuse:
+a leap alone now convicts nobody if a pair had parted by 300 m on the old track, and no clock prefers that track. Asking that the clocks prefer the new place cured neither.
+That spares one of the two. In the other a doubted site excused the growth. The cost is that such a spoof gets no alert at all, and that a small jump on straying clocks waits for other evidence. The last test of test_jump_and_clock.py has it.

@@ -100,13 +100,16 @@ def test_with_no_growth_to_see_two_clocks_convict_2_km_only_from_proven_sites(pr
     assert [each.confidence for each in stage.incidents] == ["unconfirmed"] * incidents
 
 
-@pytest.mark.xfail(reason="error-under-680-m", strict=True)
-def test_drifts_that_stop_at_650_m_open_no_incident_among_noisy_clocks():
+OVERSHOT = pytest.mark.xfail(reason="error-under-680-m", strict=True)
+
+
+@pytest.mark.parametrize("seed", [10, pytest.param(4, marks=OVERSHOT)])
+def test_drifts_that_stop_at_650_m_open_no_incident_among_noisy_clocks(seed):
     def drift(turn, start_s, t):
         km = np.clip(0.02 * (t - start_s), 0, 0.65)
         return km * math.cos(turn), km * math.sin(turn)
 
-    sky = h.Sky(4, 200)
+    sky = h.Sky(seed, 200)
     for receiver in sky.add_receivers(14, 300):
         receiver.noise_ns = 150
     sky.add_traffic(60, 280)

@@ -5,7 +5,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from tests.core.engine.stage import Stage, cruise
+from tests.core.engine.stage import T0, Stage, cruise
 from tests.core.engine.test_confidence import UNTIMED, partly_timed
 from tests.core.engine.test_witnesses import PAIR, is_only_unconfirmed, opened_at
 
@@ -67,3 +67,12 @@ def test_a_leap_from_a_claim_that_clocks_last_contradicted_is_the_end_of_a_spoof
     stage.fly(0, 10, spoofed, by=PAIR).fly(10, 40, spoofed, by=UNTIMED).fly(40, 60, by=UNTIMED)
     stage.run()
     assert not stage.incidents
+
+
+@pytest.mark.parametrize(("km_s", "incidents"), [(0.04, 0), (0, 1)])
+def test_a_leap_after_a_drag_on_unvouched_clocks_is_the_end_of_a_spoof(km_s, incidents):
+    stage = partly_timed()
+    stage.model.clocks["vouched"] = T0 - 45
+    stage.fly(0, 70, lambda t: cruise(t, north_km=km_s * t), by=(*PAIR, *UNTIMED))
+    stage.fly(70, 90, partial(cruise, north_km=70 * km_s - 2.8), by=UNTIMED).run()
+    assert len({change.incident for change in stage.incidents}) == incidents

@@ -129,9 +129,13 @@ def test_a_misfit_that_points_to_no_better_place_ends_no_proof(world):
     assert upheaval(*world) == (0, 0, 0)
 
 
-@pytest.mark.xfail(reason="forgers-unseat-a-neighbour", strict=True)
 def test_two_forgers_do_not_unseat_a_site_that_rests_on_them():
-    assert not upheaval(5142, "step", 20).unproven
+    assert not upheaval(5142, "step", 60).unproven
+
+
+@pytest.mark.xfail(reason="forgers-unseat-a-neighbour", strict=True)
+def test_nor_do_forgers_who_creep_as_the_aircraft_over_them_are_dragged():
+    assert not upheaval(402, "creep-and-drag", 100).unproven
 
 
 def test_three_antennas_that_move_at_once_are_not_taken_for_a_spoof():

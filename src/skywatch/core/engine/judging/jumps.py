@@ -22,7 +22,7 @@ from skywatch.core.engine.judging.fingerprint.jump import compare
 from skywatch.core.engine.judging.fingerprint.rivals import LONG_JUMP_KM
 from skywatch.core.engine.judging.reasons import Reason, confirms
 from skywatch.core.engine.judging.records import Aircraft, Sky, Track
-from skywatch.core.engine.judging.timing import honest, rivals, truth
+from skywatch.core.engine.judging.timing import growth, honest, rivals, truth
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.sequencing.context import Feed
 from skywatch.core.engine.sequencing.dating import is_well_dated
@@ -132,9 +132,10 @@ def test(
     if timed >= 2 and total_chi2 - rivals.greatest_debt(work.debts) > _TOTAL_CHI2:
         reason = Reason.JUMP_TIMING.value
     elif compared and total_chi2 > -_MESSAGE_CHI2 and kinematics.is_steady(old, OUTLAST_GLITCH):
+        undone = total_chi2 <= 0.0 and growth.had_parted(old.growth)  # an unseen drag-off
         if far and compared >= 2 and total_llr > CONVINCING * compared:
             reason = Reason.JUMP_FINGERPRINT.value
-        elif _is_one_flight(sky.aircraft[slot], old, near, newest, kept):
+        elif not undone and _is_one_flight(sky.aircraft[slot], old, near, newest, kept):
             missed = old.well_heard > _WELL_HEARD or _are_two(kept)  # or it may just be unheard
             soon = near.began - old.motion.time < _TESTED_S
             unbroken = (missed and soon) or standing.is_crawling(near)

@@ -30,7 +30,7 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, slot: int, sky: Sky, tick: Tic
         altitude.refute(pursuit.belief)
     is_suspected = is_of_height(aircraft.incident.reason)
     for track in sky.tracks[slot]:
-        is_suspected |= height.is_suspected(track, verdict.time)
+        is_suspected |= height.is_suspected(track, verdict.time) or height.is_unproven(track)
     altitude.suspect(pursuit.belief, is_suspected)
     believed = pursuing.belief_at(pursuit, verdict.time + _MISDATED_S, tick)
     judged, judged_m = (0.0, 0.0, 0.0), 1e3 * verdict.true_radius_km

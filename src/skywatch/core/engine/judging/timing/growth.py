@@ -51,6 +51,7 @@ _SURVEYED_SITE_M, _LISTED_SITE_M, _SITE_SIGMAS = 500.0, 3000.0, 5.0  # how far o
 _LEAST_GROWTH_M, _GROWN_SHARE = 100.0, 0.2
 _GROWN_SIGMAS, _SECONDED_SIGMAS = 3.0, 2.0
 _QUARREL_SIGMAS = 3.0
+_PARTED_M = 300.0
 
 
 @inner
@@ -94,6 +95,15 @@ def follow(
 def is_parting(growth: Growth, time: float) -> bool:
     """Whether some pair has lately been parting as in a drag-off, by however small an error."""
     return time - growth.parted < _FRESH_S
+
+
+@inner
+def had_parted(growth: Growth) -> bool:
+    """Whether some pair had parted as in a drag-off, even if nobody vouched for its clocks."""
+    parted = False
+    for pair in growth.pairs:
+        parted |= pairs.is_known(pair) and pairs.grown_m(pair, 0.0) > _PARTED_M
+    return parted
 
 
 @inner

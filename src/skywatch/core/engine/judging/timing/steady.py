@@ -35,6 +35,8 @@ _PROVEN_SITE_M = 300.0  # and this, once the survey has proved it
 # For a growing error to be over the least that is spoofing. It passes that only once, where a
 # steady one is estimated anew for minutes. The second is for a claim with more against it.
 _GROWING_CHI2, _HINTED_CHI2 = 2.5, 0.5
+# However good the clocks, a drift bends them a little, and the filters run on after it stops.
+_RUNS_ON_M = 30.0
 _PARTED_S = 2.0  # the pair that sees it best may not have heard this message
 _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the crowd
 _SMALL_CROWD = 5  # three receivers, whose ranges always meet somewhere, are most of it
@@ -198,6 +200,7 @@ def _dragged(track: Track, near: honest.Disc, time: float, grounds: int) -> int:
     if time - track.growth.parted > _PARTED_S:
         return Reason.NONE.value
     hinted = grounds != Grounds.NONE.value
+    near = near[0], near[1], near[2] + _RUNS_ON_M * (not hinted)
     if growth.beyond_chi2(track.growth, time, near) < (_HINTED_CHI2 if hinted else _GROWING_CHI2):
         return Reason.NONE.value
     clocks, to_feign = growth.witnesses(track.growth, time)

@@ -115,18 +115,20 @@ class Surveyor:
             np.bincount(self._home, each, len(self._districts)) for each in (heard, heard & ~fresh)
         )
         active = sorted(np.flatnonzero(hearing), key=lambda row: self._districts[row].surveyed)
-        urgent, routine = [], []
+        again, urgent, routine = [], [], []
         for row in active:
             district = self._districts[row]
             district.starved = starved[row] > _STARVED_SHARE * hearing[row]
-            if (district.starved or district.offset_until > now) and district.due <= now:
+            if district.undecided and district.surveyed == district.first_tried:
+                again.append(district)  # it may only have had too little traffic yet
+            elif (district.starved or district.offset_until > now) and district.due <= now:
                 urgent.append(district)
             elif district.surveyed + _ROUTINE_EVERY_S <= now:
                 routine.append(district)
         if now < self._routine_at:
-            return urgent[:_SURVEYS_A_SECOND]
+            return again + urgent[:_SURVEYS_A_SECOND]
         self._routine_at = now + 2.0
-        return urgent[:_SURVEYS_A_SECOND] + routine[:1]
+        return again + urgent[:_SURVEYS_A_SECOND] + routine[:1]
 
     def _survey(self, district: _District, window: Window, tracks: Array, now: float) -> None:
         members = _members(district, tracks, now)

@@ -79,12 +79,18 @@ def suits_listings_better(found: Fit, tracks: Array, listed: Array) -> bool:
     return bool(nats[told].sum() > _LIKELIER_NATS)
 
 
+def is_led_off(found: Fit, tracks: Array) -> Array:
+    """Which proven sites the fit has elsewhere."""
+    proven = tracks["proof"] == Proof.PROVEN
+    return np.asarray(proven & (apart_m(points(tracks), found.places) > _LED_M))
+
+
 def is_in_question(found: Fit, tracks: Array) -> Array:
     """Which proven sites suit neither their clocks nor this fit, which held them in place.
 
     Spoofers can mislead a fit, and forgers the clocks, so it takes both.
     """
-    misfit = ~is_sound(found) | (apart_m(points(tracks), found.places) > _LED_M)
+    misfit = ~is_sound(found) | is_led_off(found, tracks)
     proven = tracks["proof"] == Proof.PROVEN
     return np.asarray(proven & misfit & _was_tried(found) & _is_troubled(tracks))
 

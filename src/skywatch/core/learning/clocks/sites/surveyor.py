@@ -80,13 +80,21 @@ class SiteSurveyor:
             self._schedule.put_off(rows[asked])
 
     def _have_left(self, rows: Array, loose: Array, tracks: Array, arrivals: Arrivals) -> Array:
-        """No misfit ends a proof, but only a better place. So these sites may go anywhere."""
+        """No misfit ends a proof, but only a better place. So these sites may go anywhere.
+
+        So may any that the fit then leads off, or their fault would be laid on a neighbour.
+        """
+        old, found = tracks[rows], self._fit_loosely(rows, loose, tracks, arrivals)
+        if (led := belief.is_led_off(found, old) & ~loose).any():
+            found = self._fit_loosely(rows, loose | led, tracks, arrivals)
+        return belief.has_left(found, arrivals, old, loose | led)
+
+    def _fit_loosely(self, rows: Array, loose: Array, tracks: Array, arrivals: Arrivals) -> Fit:
         old, party = tracks[rows], Party(rows)
         party.admit(rows, tracks)
         disputed = loose & old["disputed"]
         party.members["origin"][disputed] = old["rival"][disputed]
-        found = self._fit(party, tracks, arrivals, (old["proof"] == Proof.PROVEN) & ~loose, loose)
-        return belief.has_left(found, arrivals, old, loose)
+        return self._fit(party, tracks, arrivals, (old["proof"] == Proof.PROVEN) & ~loose, loose)
 
     def _start_afresh(self, party: Party, tracks: Array, arrivals: Arrivals) -> None:
         """It may be the earlier traffic that lied."""
