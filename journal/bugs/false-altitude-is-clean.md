@@ -1,6 +1,6 @@
 # A false altitude can be clean
 
-Open for an altitude that is false with no step. Found by the `altitude` benchmark: on seeds 1000 and 1001, 1.3% of messages 6 km too high or low were `clean` at a finer resolution than that, and 30% of the spoofs had no alert in 30 s.
+Open for an altitude that is false with no recent step. Found by the `altitude` benchmark: on seeds 1000 and 1001, 1.3% of messages 6 km too high or low were `clean` at a finer resolution than that, and 30% of the spoofs had no alert in 30 s.
 
 **Cause.** Height shows only in the ranges of receivers that look steeply up. `resolution_km` is horizontal.
 
@@ -11,10 +11,10 @@ Open for an altitude that is false with no step. Found by the `altitude` benchma
 
 We then traced them. In one world, 240 of 251 were of one aircraft that sent GNSS heights, whose steps were not followed at all. The rest came 120 s after the step, when it was forgotten.
 
-**Fix.** A track that gives only GNSS heights has their steps followed. A step withholds `clean` until it is undone or arrival times bear it out, however long that takes. On seeds 600 and 601, such cleans fell from 0.87 to 0.13%.
+**Fix.** A track that gives only GNSS heights has their steps followed. Such a step withholds `clean` for two minutes, also if it was to the truth.
 
-**Cost.** An honest altitude that steps by 2 km and stays is not `clean` again until it passes near a receiver. Honest messages that are clean stayed at 90.9%.
+**Undone.** c37d55c7 also let no step lapse until it was undone or borne out. With both changes, such cleans fell from 0.87 to 0.13% on seeds 600 and 601. But an independent test showed that an altitude which steps to the truth was then never clean again, in 20 aircraft of 20, and that its incident never cleared.
 
-**What is left.** A false altitude with no step that was heard, far from receivers. A resolution that held every possible height would be kilometres for most honest aircraft, and was not built.
+**What is left.** A false altitude far from receivers, with no step in the last two minutes. A resolution that held every possible height would be kilometres for most honest aircraft, and was not built.
 
-Tests: `test_an_altitude_that_steps_during_a_gap_is_never_clean` in tests/core/engine/test_witnesses.py. `test_after_an_impossible_step_nothing_is_clean_until_it_is_undone` has the fix. The last of test_false_altitudes.py is expected to fail.
+Tests: `test_an_altitude_that_steps_during_a_gap_is_never_clean` in tests/core/engine/test_witnesses.py. `test_after_an_impossible_step_nothing_is_clean_for_two_minutes` has the fix. The last of test_false_altitudes.py is expected to fail.

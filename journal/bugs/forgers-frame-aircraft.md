@@ -88,13 +88,14 @@ As many are framed as before. Three forgers and one honest clock give the bytes 
 
 Two clocks that agree on the claim cannot acquit it: one feeder can agree with any honest clock. But if five ranges meet nowhere even without any one, a spoof would need two liars. Three accusers then convict nobody whom two clocks back.
 
-| framed, of 60 victims, with 0; 1; 2; 3 honest clocks | before | now |
+| framed, of 60 victims, with 0; 1; 2; 3 honest clocks | without | with that rule |
 | --- | --- | --- |
 | suddenly | 45; 9; 0; 0 | the same |
 | with the track | 45; 56; 42; 5 | 45; 56; 8; 2 |
 | as a drag | 47; 50; 20; 7 | the same |
 
-None is confirmed. The cost is that two feeders can now keep a spoof with no jump at `insufficient_coverage`, if just three honest clocks time it.
+That was c37d55c7, and **it is undone**. An independent test flew whole flights, where forgers convict in any spell that lacks an honest clock: 43 of 54 were framed, against 44.
+And with two feeders covering for true spoofs, 39 of 66 were alerted in 30 s, against 49. Our victims had flown for only 45 s.
 A drag is convicted while its gap is so small that five ranges often meet, and forgers who know a site can meet that range at any size.
 
 ## Confirming across messages

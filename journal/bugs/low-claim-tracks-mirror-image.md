@@ -5,6 +5,7 @@ Found by an independent test of the engine. Among four receivers, airliners at 1
 **Cause.** Places beyond the radio horizon are ruled out, and that was reckoned from the claimed height. The true place fell, and its image stood alone. The track also used the false altitude, since it began after the leap.
 
 **Fix.** For a suspect, the horizon is that of 12,500 m at least. An altitude that leapt with the position, or stepped before it, is not used.
+At first anything over 20 m/s was a leap, and a second test showed that steep descents lost half of their points. It now takes 100 m/s.
 
 **Cost.** A suspect that really is low has two places more often, and then no point. In `benchmarks/tracks.py spoofed nudged`, seed 201, the share of windows with a point moved by at most 0.2 points.
 

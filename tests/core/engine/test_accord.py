@@ -38,7 +38,7 @@ def test_three_forgers_who_turn_on_a_smooth_track_open_no_incident(honest):
     assert not stage.incidents
 
 
-@pytest.mark.parametrize("honest", [0, 1])
+@pytest.mark.parametrize("honest", [0, 1, 2])
 def test_three_forgers_cannot_confirm_an_incident(honest):
     stage = framed_by_three(honest, 0)
     stage.run()
@@ -101,17 +101,10 @@ def test_three_forgers_cannot_confirm_a_drag_that_two_honest_clocks_deny():
     assert "confirmed" not in {change.confidence for change in stage.incidents}
 
 
-def test_three_forgers_do_not_frame_a_track_that_two_honest_clocks_bear_out():
-    stage = framed_by_three(2, 0)
+def test_two_feeders_that_cover_for_a_spoof_do_not_hide_it_from_three_honest_clocks():
+    """The bytes are those of three forgers who frame an aircraft that two honest clocks time."""
+    stage = Stage().fly(0, 30, by=(0, 3)).fly(0, 30, truth=north(30), by=(2, 5, 6))
     stage.run()
-    assert not stage.incidents
-
-
-@pytest.mark.parametrize("honest", [(2, 5, 6), (0, 2, 5, 6)])
-def test_one_feeder_that_agrees_with_an_honest_clock_on_the_claim_hides_no_spoof(honest):
-    """Receiver 0 stands nearly as far from the claim as from the aircraft."""
-    stage = Stage().fly(0, 30, north(-15), north(-15), by=[3])
-    stage.fly(0, 30, north(-15), north(15), by=honest).run()
     assert opened_at(stage)[0] < 10
 
 

@@ -56,11 +56,11 @@ def test_only_clocks_that_are_tied_to_each_other_refute_an_altitude(tied):
 
 
 @pytest.mark.parametrize("type_code", [11, 20])
-def test_after_an_impossible_step_nothing_is_clean_until_it_is_undone(type_code):
+def test_after_an_impossible_step_nothing_is_clean_for_two_minutes(type_code):
     how = {"type_code": type_code, "by": range(3, 8)}
-    verdicts = Stage().fly(0, 20, **how).fly(20, 180, alt_m=7500, **how).fly(180, 200, **how).run()
-    assert "clean" not in kinds(verdicts, 20, 180)
-    assert kinds(verdicts, 190) == {"clean"}
+    verdicts = Stage().fly(0, 20, **how).fly(20, 180, alt_m=7500, **how).run()
+    assert "clean" not in kinds(verdicts, 20, 140)
+    assert kinds(verdicts, 145) == {"clean"}  # the step may have been to the truth
 
 
 @pytest.mark.xfail(reason="false-altitude-is-clean", strict=True)

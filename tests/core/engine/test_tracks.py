@@ -287,3 +287,10 @@ def test_a_spoofed_low_altitude_neither_rules_out_the_true_place_nor_shifts_it(k
     if points := stage.points():
         errors_m(points, truth)
     assert stage.incidents
+
+
+def test_a_suspect_that_descends_steeply_keeps_its_altitude():
+    stage = Jammed()
+    for t in np.arange(0, 45, 0.5):
+        stage.send(t, cruise(t, north_km=20 * (t > 10)), cruise(t), alt_m=10_700 - 32 * t)
+    assert stage.points()[-1]["altitude_ft"]

@@ -45,7 +45,7 @@ def judge(track: Track, incident: Incident, time: float) -> tuple[int, float]:
         needed_km = min(clearing.needed_km(track, incident), needed_km) * (not is_misfit(track))
     if incident.began and is_of_height(incident.reason):
         needed_km *= time - track.height.confirmed < _TIMING_LASTS_S
-    if track.torn or height.is_unproven(track):
+    if track.torn or height.has_stepped(track, time):
         needed_km = 0.0
     if resolution <= needed_km and since_s > 2.0 * window.MEMORY_S:
         track.clean_since, track.convicted, track.reason = track.clean_since or time, 0.0, 0

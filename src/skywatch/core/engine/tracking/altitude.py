@@ -38,11 +38,16 @@ def note(belief: Belief, frame: Frame) -> None:
     belief.altitude_m, belief.altitude_time = frame.altitude_m, frame.time
     if step_s > _CLIMB_LASTS_S:
         belief.flights[0].time = belief.flights[1].time = 0.0  # it will be found at this height
-    elif abs(climbed_m) > _STEEPEST_M_S * (1.0 + abs(step_s)):
+    elif is_leap(climbed_m, step_s):
         belief.has_false_altitude, belief.altitude_time = True, 0.0
     else:
         for flight in belief.flights:
             flight.height_m += climbed_m
+
+
+@inner
+def is_leap(climbed_m: float, step_s: float) -> bool:
+    return abs(climbed_m) > _STEEPEST_M_S * (1.0 + abs(step_s))
 
 
 @inner

@@ -5,7 +5,6 @@ import math
 from skywatch.base.geo import distance_m, to_lat_lon, to_point
 from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
-from skywatch.core.engine.judging.kinematics import is_level
 from skywatch.core.engine.judging.reasons import is_of_height
 from skywatch.core.engine.judging.records import Aircraft, Sky, Track
 from skywatch.core.engine.judging.timing import height
@@ -30,7 +29,8 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, slot: int, sky: Sky, tick: Tic
         altitude.refute(pursuit.belief)
     is_suspected = is_of_height(aircraft.incident.reason)
     for track in sky.tracks[slot]:
-        is_suspected |= height.is_suspected(track, verdict.time) or height.is_unproven(track)
+        is_suspected |= height.is_suspected(track, verdict.time)
+        is_suspected |= height.has_stepped(track, verdict.time)
     altitude.suspect(pursuit.belief, is_suspected)
     believed = pursuing.belief_at(pursuit, verdict.time + _MISDATED_S, tick)
     judged, judged_m = (0.0, 0.0, 0.0), 1e3 * verdict.true_radius_km
@@ -54,7 +54,8 @@ def _has_altitude_leapt(tracks: Rows[Track]) -> bool:
     """With the position, and so before the first frame that its pursuit is given."""
     newer = int(tracks[1].began > tracks[0].began)
     new, old = tracks[newer], tracks[1 - newer]
-    return new.leap_m > 0 and not is_level(new.alt_m - old.alt_m, new.motion.time - old.motion.time)
+    apart_s = new.motion.time - old.motion.time
+    return new.leap_m > 0 and altitude.is_leap(new.alt_m - old.alt_m, apart_s)
 
 
 @inner

@@ -28,7 +28,7 @@ class Altitude(Row):
     claimed: Float64  # when `alt_m` was
     stepped: Float64  # when it last changed faster than an aircraft can; 0 once confirmed
     alt_m: Float32
-    before_step_m: Float32  # and moved by each climb since
+    before_step_m: Float32
     is_barometric: bool
 
 
@@ -77,23 +77,15 @@ def note_claim(track: Track, body: int, time: float) -> None:
         altitude.is_barometric, altitude.alt_m, altitude.stepped = True, alt_m, 0.0
     most_m = _STEP_M + _CLIMB_M_S * (time - altitude.claimed)
     if abs(alt_m - altitude.alt_m) > most_m:
-        undone = is_unproven(track) and abs(alt_m - altitude.before_step_m) < most_m
+        undone = has_stepped(track, time) and abs(alt_m - altitude.before_step_m) < most_m
         altitude.stepped, altitude.before_step_m = 0.0 if undone else time, altitude.alt_m
         track.height.time = 0.0  # which fades the sums to nothing
-    else:
-        altitude.before_step_m += alt_m - altitude.alt_m
     altitude.alt_m, altitude.claimed = alt_m, time
 
 
 @inner
-def is_unproven(track: Track) -> bool:
-    """Whether the altitude made an impossible step, which was neither undone nor confirmed."""
-    return track.altitude.stepped > 0.0
-
-
-@inner
 def has_stepped(track: Track, time: float) -> bool:
-    """Whether that was so lately as to be a witness against it."""
+    """Whether the altitude has lately made an impossible step, and has not been confirmed since."""
     return time - track.altitude.stepped < _STEP_TELLS_S
 
 

@@ -19,8 +19,7 @@ only of their clocks.
 If four or more ranges all meet at another place, those that also fit the claim are only blind to
 the error. Otherwise no gross misfit convicts while most of the receivers agree with the claim. If a
 small crowd's ranges meet nowhere, some are wrong, and those may be the very ones that accuse. Their
-case is then unconfirmed, and is none at all if it began suddenly, or if it needs two of the others
-to be lying.
+case is then unconfirmed, and is none at all if it began suddenly.
 """
 
 import math
@@ -49,7 +48,6 @@ class Misfit(Row):
     accord: Int8  # its messages whose ranges all met at one place, less those that did not
     unfeigned: Int8  # accusers beyond three in each message, less the messages that do not meet
     sudden: bool
-    split: bool  # any place would need two of its ranges to be wrong
 
 
 class Grounds(IntEnum):
@@ -170,7 +168,6 @@ def shorten(run: Misfit, ranges: Rows[Range], step_s: float, telling: bool) -> N
 def end(run: Misfit) -> None:
     run.since, run.lasted_s, run.messages, run.wide, run.sudden = 0.0, 0.0, 0, 0, False
     run.astray = run.accord = run.unfeigned = 0
-    run.split = False
 
 
 @inner
@@ -186,7 +183,6 @@ def note_accord(run: Misfit, agreeing: int, count: int) -> None:
     if count > _ALWAYS_MEET:
         change = 1 if agreeing == count else -_ASTRAY
         run.accord = min(max(run.accord + change, _LEAST_ACCORD), _ASTRAY)
-        run.split = not agreeing and (run.split or count > _ALWAYS_MEET + 1)
 
 
 @inner

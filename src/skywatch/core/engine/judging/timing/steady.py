@@ -247,8 +247,6 @@ def _convicts(
     if run.peak_m < _LEAST_GAP_M or run.astray:
         return False
     backers, others = window.sides(track.window)
-    if run.split and backers >= 2 and others <= _FORGERS:
-        return False
     placed = located or run.accord >= _IN_ACCORD
     contested = backers > 0 and misfit.is_gross(run) and (run.sudden or not placed)
     if not misfit.has_lasted(run, grounds, shared or contested):
