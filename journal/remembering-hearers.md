@@ -69,6 +69,8 @@ Marking receivers that are set aside, and eight for 72 messages, then took the l
 | 6ec37f57 | 11 | 56 | 142 | 2,305 | 9,165 | 572 | 159,205 | 1,302 | 780,886 |
 | after | 0 | 43 | 28 | 3 | 4,106 | 105 | 163,521 | 1,301 | 780,732 |
 
+**A mistake.** At first a time with no counter was also refuted by another message within 0.3 s. That took a wobbling world from 7 copies with no verdict in 2 s to 17, so only places now refute such a time.
+
 **Cost.** An aircraft's row grew by 4.2 kB, in memory and in checkpoints: about 75 MB at peak, by arithmetic. Each false address of a flood costs that too.
 
 **Not built.** Pure counting, with no times at all, would meet the promise for counters exactly. But a frozen aircraft would go silent when its best hearer lost it, until another's count had caught up.

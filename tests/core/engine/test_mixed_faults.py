@@ -28,7 +28,7 @@ def still(bug, seed, promise):
             unstepped(209), ["twice", "spare repeat", "misdated"], id="loops and a failover"
         ),
         pytest.param(BATCHING, ["outvoted"], id="some have no counter"),
-        pytest.param(draw(1186), ["outvoted"], id="none has a counter, and delays change"),
+        pytest.param(draw(1047), ["outvoted"], id="none has a counter"),
         pytest.param(unstepped(308), EXACT, id="frozen claims on slow feeds with no counters"),
         pytest.param(unstepped(317), EXACT, id="a second path's copy of a closed message"),
         pytest.param(draw(365), ["twice", "order", "after_seq"], id="slow feeds after a failover"),

@@ -123,6 +123,16 @@ def test_a_thin_crowds_counters_get_a_verdict_for_every_repeat_that_they_show(cl
     assert [name for name, query in BREACHES.items() if db.sql(query).fetchall()] == []
 
 
+@pytest.mark.usefixtures("no_turns")
+def test_a_wobbling_fixs_bytes_are_judged_though_their_rough_time_is_that_of_the_next_message():
+    stage = Stage()
+    for beat in range(70):
+        claim = near(0.006 * (beat % 3), 0.02 * (beat in (30, 60)))
+        by, late_s = ([5], 0.3) if beat == 60 else ([0], 0.0)
+        stage.send(beat / 2, claim, claim, by, clocked=False, late_s=late_s * 2)
+    assert judged(without_counters(stage).run())[stage.frames[60]] == 2
+
+
 @pytest.mark.xfail(reason="stalled-laps-unjudged", strict=True, raises=AssertionError)
 def test_an_undated_lap_is_judged_though_its_receiver_has_not_lately_heard_the_aircraft():
     stage = Stage().fly(0, 3, looping, looping, by=[5]).fly(3, 15, looping, looping, by=[0])

@@ -8,7 +8,7 @@ from skywatch.core.engine.judging.context import Output, Tick, Work
 from skywatch.core.engine.judging.late import issue_late
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.outcome import Verdict
-from skywatch.core.engine.sequencing import ordering, outvoting, precedence, redating
+from skywatch.core.engine.sequencing import ordering, outvoting, precedence, redating, triage
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import attribution
 from skywatch.core.engine.sequencing.position import readings
@@ -116,7 +116,8 @@ def _answer(
     # A guess is not published, but still says best which operator wants the verdict.
     claim.lat, claim.lon = (lat, lon) if known else (math.nan, math.nan)
     message.route.lat, message.route.lon = lat, lon
-    if outvoting.may_be_misdated(aircraft, sky.tracks[slot], message, tick.now):
+    excused = outvoting.may_be_misdated(aircraft, sky.tracks[slot], message, tick.now)
+    if excused and (late or triage.has_room(sky, aircraft, message, work)):
         message.role, late = Role.PASSED.value, True
     if late:
         issue_late(sky, aircraft, message, tick, work, out)

@@ -3,8 +3,8 @@
 The *crowd* is three receivers. While it hears an aircraft, a message with fewer witnesses is
 *contested* if it leaves the crowd's track, or if a transponder could not have sent it as well as
 the others. It waits to one side for more copies. If none come it is *outvoted*: it gets a verdict
-of insufficient coverage, and changes no track, route or incident. But rough times outvote nothing
-that lies on the crowd's own path. Such a message is late, which changes no track either.
+of insufficient coverage, and changes no track, route or incident. But one with a rough time is only
+late, if it lies on the crowd's own path and has been passed.
 
 A real jump is often heard by few receivers at first. So contested messages from one place pool
 their witnesses, and any one is enough once the crowd's own track has fallen silent. Receivers that

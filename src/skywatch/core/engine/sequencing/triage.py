@@ -160,15 +160,15 @@ def _is_passed(sky: Sky, aircraft: Aircraft, message: Message, tick: Tick, work:
     if precedence.is_passed(aircraft, message, sky.copies):
         if not precedence.may_step_back(aircraft, message):
             return True
-        return _has_room(sky, aircraft, message, work)
+        return has_room(sky, aircraft, message, work)
     if message.clocked or message.spread_s >= UNKNOWN_AGE_S or not math.isnan(message.lead_s):
         return False
     heard = message.claim.time - aircraft.last_time < SETTLE_S
     doubtful = heard and message.fit == NONE and not message.corroborated
-    return doubtful and _has_room(sky, aircraft, message, work)
+    return doubtful and has_room(sky, aircraft, message, work)
 
 
 @inner
-def _has_room(sky: Sky, aircraft: Aircraft, message: Message, work: Work) -> bool:
+def has_room(sky: Sky, aircraft: Aircraft, message: Message, work: Work) -> bool:
     """Whether the numbered messages left a gap at its position."""
     return hindsight.find_gap(sky.pages, aircraft, message, work, math.inf).on_path

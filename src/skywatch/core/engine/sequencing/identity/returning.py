@@ -94,25 +94,28 @@ def is_expected(
 def was_elsewhere(aircraft: Aircraft, sky: Sky, arrival: Arrival, by_crowd: bool) -> bool:
     """Whether its other messages leave no room for these bytes at this copy's time."""
     reception, sent, _ = arrival
-    body, found, index = int(np.int64(reception.body)), False, aircraft.newest
+    found, index = False, aircraft.newest
     for _ in range(min(aircraft.open, len(aircraft.closed_keys))):
         message = sky.messages[index]
         if hearers.tells_time(message) and not (by_crowd and message.third == NONE):
-            found = found or _excludes(aircraft, body, message.body, message.claim.time - sent)
+            found = found or _excludes(aircraft, reception, message.body, message.claim.time - sent)
         index = message.older
     for place, key in enumerate(aircraft.closed_keys):
         later_s = aircraft.closed_times[place] - sent
-        if not found and _excludes(aircraft, body, chains.body_of(key), later_s):
+        if not found and _excludes(aircraft, reception, chains.body_of(key), later_s):
             found = not by_crowd or aircraft.heard[place].marks[CROWD - 1] != 0
     return found
 
 
 @inner
-def _excludes(aircraft: Aircraft, body: int, other: int, later_s: float) -> bool:
+def _excludes(aircraft: Aircraft, reception: Record, other: int, later_s: float) -> bool:
+    """With no counter a time can be out by a beat, so only the places count."""
+    body = int(np.int64(reception.body))
     if body == other or not abs(later_s) < SETTLE_S:
         return False
     reach_m = _WOBBLE_M + FASTEST_M_S * abs(later_s)
-    return abs(later_s) < _AT_ONCE_S or _apart_m(aircraft, body, other) > reach_m
+    at_once = reception.clock != 0 and abs(later_s) < _AT_ONCE_S
+    return at_once or _apart_m(aircraft, body, other) > reach_m
 
 
 @inner
