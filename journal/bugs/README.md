@@ -464,6 +464,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [stuck-altitude-misplaces-track](stuck-altitude-misplaces-track.md): A stuck altitude put a track 30 km out, with a radius of 0.4 km
 - [stuck-counter-export-drops](stuck-counter-export-drops.md): `export` dropped repeats from a receiver whose counter is stuck
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one
+- [thin-return-is-late](thin-return-is-late.md): When a thinly heard spoof ended, prompt messages got late verdicts
 - [thin-survey-convicts](thin-survey-convicts.md): In a thin network whose sites are kilometres out, the survey was late or too sure
 - [third-secret-drops-first](third-secret-drops-first.md): Two `webhooks add` in a day ended the handler's secret at once
 - [times-from-zero-crash](times-from-zero-crash.md): A recording that counted from 0 crashed `score`

@@ -124,7 +124,9 @@ def is_passed(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> bool:
     # A lone copy from behind a track that is still going is late or replayed, whatever its time
     # says. With two witnesses it could be a jump back, which must be judged, unless paths of
     # unknown delay could explain so short a one.
-    doubted = apart_s < (_TWIN_S if message.corroborated else _WAITING_S)
+    has_left = not aircraft.last_generation and lead_s < -_WAITING_S  # the last one is off it too
+    may_jump = message.corroborated or (has_left and message.clocked and not rough)
+    doubted = apart_s < (_TWIN_S if may_jump else _WAITING_S)
     unsure = message.spread_s >= UNKNOWN_SPREAD_S and not message.clocked
     doubted |= unsure and apart_s < SETTLE_S and lead_s > -SETTLE_S
     rerouted = unsure and message.footing == Footing.STEADY.value
