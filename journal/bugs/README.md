@@ -14,6 +14,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [false-altitude-is-clean](false-altitude-is-clean.md): A false altitude can be clean
+- [false-low-altitude-outside-radius](false-low-altitude-outside-radius.md): A spoof with a false altitude too had its true position outside the radius
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
 - [fast-clock-thins-archive](fast-clock-thins-archive.md): With a retention of one day, a start with clocks days ahead thins the archive early

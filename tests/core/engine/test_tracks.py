@@ -294,3 +294,22 @@ def test_a_suspect_that_descends_steeply_keeps_its_altitude():
     for t in np.arange(0, 45, 0.5):
         stage.send(t, cruise(t, north_km=20 * (t > 10)), cruise(t), alt_m=10_700 - 32 * t)
     assert stage.points()[-1]["altitude_ft"]
+
+
+UNCHECKED = pytest.mark.xfail(reason="false-low-altitude-outside-radius", strict=True)
+
+
+@pytest.mark.parametrize("hearers", [5, pytest.param(3, marks=UNCHECKED)])
+def test_the_radius_holds_a_suspect_whose_altitude_is_false_too(hearers):
+    stage, sites = Jammed(), [(-60, 15), (0, -45), (60, 30), (-10, 50), (30, -20)]
+    lat, lon = zip(*(near(*site) for site in sites), strict=True)
+    stage.model = Model.blank(make_sites([*"abcde"], lat, lon, 100.0))
+    stage.trust_clocks()
+    truths = [passing_by(75 * np.cos(k), 75 * np.sin(k), 2 * k) for k in range(12)]
+    for k, truth in enumerate(truths):
+        stage.fly(0, 60, passing_by(3 * k, 0), truth, range(hearers), alt_m=7000, head=HEAD + k)
+    inside = []
+    for point in stage.points():
+        truth = truths[int(point["aircraft"], 16) - (HEAD & 0xFFFFFF)](point["time"] - T0)
+        inside.append(distance_km(point["lat"], point["lon"], *truth) < point["radius_km"])
+    assert len(inside) > 200 and np.mean(inside) > 0.95

@@ -14,6 +14,7 @@ from skywatch.base.geo import Point, east_north_up, moved
 from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.judging.timing import ranges as rg
+from skywatch.core.engine.judging.timing.doubts import square
 from skywatch.core.engine.judging.timing.honest import FREE_M2
 from skywatch.core.engine.judging.timing.ranges import Range
 from skywatch.core.engine.tracking.records import Belief, Frame
@@ -25,6 +26,7 @@ _WEATHER_M, _WEATHER_SHARE = 100.0, 0.03  # one sigma between pressure altitude 
 _WEATHER_M2_S = 20.0
 _CLIMB_M_S, _STEEPEST_M_S, _CLIMB_LASTS_S = 6.0, 100.0, 60.0
 _USUAL_CEILING_M = 12_500.0
+_LEANS = 2.0  # the freest fit is drawn towards `ANY_M`, and so shows only a part
 _HIGH_AIRFIELD_M = 2000.0  # an encoder that is stuck from the start gives no more
 _MOST_MISFIT, _LOUDEST_CHI2, _MISFIT_GAIN = 4.0, 20.0, 0.1
 
@@ -55,12 +57,25 @@ def weigh(belief: Belief, place: Point, ranges: Rows[Range], count: int, time: f
     """Try it against a frame from near this place. That takes a range to spare."""
     belief.has_spare_range = count > 3
     if belief.has_spare_range and sigma_m(belief, time) < ANY_SIGMA_M:
-        told_chi2 = _fit_at(ranges, count, place, belief.altitude_m, sigma_m(belief, time))[2]
-        free_chi2 = _fit_at(ranges, count, place, ANY_M, ANY_SIGMA_M)[2]
+        told = _sums_at(ranges, count, place, belief.altitude_m, sigma_m(belief, time))
+        free = _sums_at(ranges, count, place, ANY_M, ANY_SIGMA_M)
+        _note_lean(belief, told, free)
+        told_chi2, free_chi2 = rg.solve(told, FREE_M2)[2], rg.solve(free, FREE_M2)[2]
         against = min(told_chi2 - free_chi2, _LOUDEST_CHI2) * (free_chi2 < 0.5 * told_chi2)
         belief.altitude_misfit += _MISFIT_GAIN * (against - belief.altitude_misfit)
         if belief.altitude_misfit > _MOST_MISFIT:
             refute(belief)
+
+
+@inner
+def _note_lean(belief: Belief, told: rg.Sums, free: rg.Sums) -> None:
+    """How far its altitude moves its place, and how much surer it makes that."""
+    gain = _MISFIT_GAIN if belief.lean_east_m else 1.0
+    with_it, without = rg.solve(told, FREE_M2), rg.solve(free, FREE_M2)
+    belief.lean_east_m += gain * (with_it[0] - without[0] - belief.lean_east_m)
+    belief.lean_north_m += gain * (with_it[1] - without[1] - belief.lean_north_m)
+    surer_m = min(math.sqrt(max(rg.blur_m2(free) - rg.blur_m2(told), 0.0)), ANY_SIGMA_M)
+    belief.surer_m += gain * (surer_m - belief.surer_m)
 
 
 @inner
@@ -72,8 +87,15 @@ def note_slide(belief: Belief, place: Point, ranges: Rows[Range], count: int, ti
         height_m, climbed_m = rg.altitude_m(place), 2.0 * _CLIMB_M_S * (time - belief.height_seen)
         belief.slide_m = 0.0
         for other_m in max(height_m - climbed_m, 0.0), min(height_m + climbed_m, _USUAL_CEILING_M):
-            east_m, north_m, _ = _fit_at(ranges, count, place, other_m, 0.0)
+            east_m, north_m, _ = rg.solve(_sums_at(ranges, count, place, other_m, 0.0), FREE_M2)
             belief.slide_m = max(belief.slide_m, math.sqrt(east_m * east_m + north_m * north_m))
+
+
+@inner
+def doubt_m(belief: Belief) -> float:
+    """What its radius needs for its height. A spoofed altitude can pass for another place."""
+    lean_m = math.sqrt(square(belief.lean_east_m, belief.lean_north_m))
+    return max(belief.slide_m, (_LEANS * lean_m + belief.surer_m) * belief.is_spoofed)
 
 
 @inner
@@ -106,6 +128,7 @@ def is_doubted(belief: Belief) -> bool:
 def _forget(belief: Belief) -> None:
     """So the aircraft is found afresh without it."""
     belief.altitude_time = belief.height_seen = 0.0
+    belief.lean_east_m = belief.lean_north_m = belief.surer_m = 0.0
     belief.flights[0].time = belief.flights[1].time = 0.0
 
 
@@ -133,10 +156,9 @@ def _may_be_stuck(belief: Belief, frame: Frame) -> bool:
 
 
 @inner
-def _fit_at(
+def _sums_at(
     ranges: Rows[Range], count: int, place: Point, height_m: float, unsure_m: float
-) -> tuple[float, float, float]:
-    """The best offset east and north at this height, and the chi-square that it leaves."""
+) -> rg.Sums:
     lifted = moved(place, east_north_up(place)[2], height_m - rg.altitude_m(place))
     rg.aim(ranges, count, lifted, unsure_m)
-    return rg.solve(rg.total(ranges, count)[0], FREE_M2)
+    return rg.total(ranges, count)[0]

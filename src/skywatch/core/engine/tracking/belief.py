@@ -92,7 +92,8 @@ def place_at(belief: Belief, time: float) -> tuple[Point, float]:
     if not flight.time or belief.checks < _LEAST_CHECKS or belief.discord > _MOST_DISCORD:
         return place, math.inf
     elsewhere_m = max(belief.image_m * (not belief.knows_side), belief.second_m)
-    radius_m = math.sqrt(square(_radius_m(flight, abs(step_s)), belief.slide_m)) + elsewhere_m
+    radius_m = math.sqrt(square(_radius_m(flight, abs(step_s)), altitude.doubt_m(belief)))
+    radius_m += elsewhere_m
     if rival.time:
         apart_m = distance_m(place, flights.place(rival))
         radius_m = max(radius_m, apart_m + _radius_m(rival, abs(step_s)))

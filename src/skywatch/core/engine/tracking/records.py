@@ -94,6 +94,9 @@ class Belief(Row):
     altitude_m: Float64
     height_seen: Float64  # the last frame with an altitude in use, or a range to spare
     slide_m: Float32  # how far another height would move it, while no range tells its height
+    lean_east_m: Float32  # a running mean of how far its altitude moves it from its freest fit
+    lean_north_m: Float32
+    surer_m: Float32  # and of the sigma that it takes off
     altitude_misfit: Float32  # a running mean of how much better another height fits
     first_altitude_m: Float32  # if it `has_given_altitude` that was too low to be used at once
     has_given_altitude: bool

@@ -39,7 +39,8 @@ def locate(verdict: VerdictRow, pursuit: Pursuit, slot: int, sky: Sky, tick: Tic
     if judged_m < _SURE_M:
         belief.keep_near(pursuit.belief, judged, judged_m, verdict.time)
     place, radius_m = belief.place_at(believed, verdict.time)
-    if not radius_m < LOST_M or 2.0 * judged_m < radius_m:
+    at_wrong_height = believed.has_false_altitude or altitude.doubt_m(believed) > judged_m
+    if not radius_m < LOST_M or (2.0 * judged_m < radius_m and not at_wrong_height):
         return
     if not verdict.revision and _open_message(verdict, aircraft, sky) == NONE:
         return  # its route cannot follow, since a revision or a `lost` may have taken it already
