@@ -34,7 +34,7 @@ The new one cleared none, and 1. It costs strips with 2 dB 3 points of honest cl
 In strips with 4 dB, 26% of well-heard honest flying is within 50 km of the line, and a third of that is clean. Of the rest, 1% is. Among 3,800 images there, about 20 led their true place by 3 nats a tally, and 2 by 4.
 An honest aircraft that far from the line seldom leads by more. Four ways of sharpening the statistic moved this world by a point at most. Barring the spoofed from teaching, which needs the truth, gave 11% for 10%.
 
-Untried: comparing each link's level with its own of two minutes before, which cancels a lasting loss. It needs a second tally kept for each track.
+Untried: comparing each link's level with its own of two minutes before, which cancels a lasting loss. It needs a second tally kept for each track, and [a banking aircraft](level-twins-convicted.md#signal-levels-tried-and-undone) would upset it.
 
 Test: `test_mirror_images_100_km_out_are_not_clean` in tests/core/engine/fingerprint/test_limits.py. On seed 2005 it had been failing before it reached its check, since it asked 10% of honest messages to be clean, and 9.3% were then.
 It asks 8% of that world, so that its check is reached. The 10% is kept there as an expected failure.

@@ -37,6 +37,7 @@ Eight worlds to a row, each with 80 honest aircraft and 20 spoofs:
 
 **Cost.** The model has one more array, which edition 1 does not publish.
 
-**What is left.** With 20 dB, one of 2,400 honest aircraft was convicted in thirty worlds.
+**What is left.** On eighty fresh worlds, none of 4,800 honest aircraft was convicted under 12 dB, and 4 of 1,600 under 20 dB. So few are heard from such a shade that it is learned only in part. Allowing a greater factor changed nothing.
+45 of their 876,979 messages 100 km out were clean, all in one world of 20 dB, and none of the 202,041 that were 200 km out.
 
 Tests: tests/core/engine/fingerprint/test_limits.py, and tests/core/learning/cells/test_shades.py.

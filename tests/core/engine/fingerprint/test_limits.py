@@ -44,6 +44,14 @@ def test_antennas_that_are_all_shaded_on_one_side_open_no_incident(seed, half_km
     assert not result.alerts
 
 
+@pytest.mark.xfail(reason="shaded-antennas-convict", strict=True, raises=AssertionError)
+def test_nor_do_those_in_a_very_deep_shade():
+    for seed in 203, 219, 220:
+        sky = shaded(seed, 20)
+        sky.remove_clocks()
+        assert not h.score(sky).alerts_of(*(each for each in sky.flights if not each.claim))
+
+
 @pytest.mark.parametrize("world", [(8, 12, 60, 200), (116, 12, 60, 200), (107, 20, 120, 105)])
 def test_an_aircraft_in_a_shade_does_not_pass_for_a_far_one_nor_the_reverse(world):
     sky = shaded(*world)
