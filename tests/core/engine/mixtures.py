@@ -209,6 +209,8 @@ WRONG = {
     "order": "select distinct a from ({}\n) t(a, b)".format(
         BREACHES["after a message that was both sent and seen later"]
     ),
+    "by counter": BREACHES["a seq against one connection's counter"],
+    "postdated": BREACHES["dated after its first arrival, by more than keeps the times in order"],
     "after_seq": f"select distinct id from ({BREACHES['a wrong after_seq']})",
     "misdated": """
         from paired p asof join (

@@ -5,6 +5,7 @@ import pytest
 from tests.core.engine.mixtures import WRONG, Mixture, draw, run
 
 EXACT = "short", "twice", "spare repeat", "order", "after_seq", "false alert"
+ALWAYS = "by counter", "postdated"
 STARVED = pytest.mark.xfail(reason="starved-feeders-misdate", strict=True, raises=AssertionError)
 BATCHING = Mixture(103, "none", 0.3, 20.0, 0.5, "some missing", "frozen", False, False)
 
@@ -40,6 +41,8 @@ def still(bug, seed, promise):
         pytest.param(draw(1056), ["misdated"], marks=STARVED, id="and their first seconds"),
         pytest.param(draw(1017), ["order"], id="a step that passes for a short lag"),
         pytest.param(draw(1127), ["order", "after_seq"], id="a step in a queue"),
+        pytest.param(draw(1188), ["order"], id="some intakes miss the step"),
+        pytest.param(draw(1016), ["after_seq"], id="old first frames"),
         pytest.param(draw(1180), ["after_seq"], id="a zero dates the second copy"),
         pytest.param(draw(1106), ["after_seq"], id="old messages are outvoted"),
         still("clock-step-second-seq", 12, "spare repeat"),
@@ -49,4 +52,4 @@ def still(bug, seed, promise):
 )
 def test_mixed_faults_break_no_promise(mixture, promises):
     db = run(mixture)
-    assert [name for name in promises if db.sql(WRONG[name]).fetchall()] == []
+    assert [name for name in (*promises, *ALWAYS) if db.sql(WRONG[name]).fetchall()] == []

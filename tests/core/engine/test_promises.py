@@ -51,6 +51,19 @@ BREACHES = {
         select a.id, b.id from paired a join paired b using (aircraft)
         where a.seq > b.seq and b.sent > a.sent and b.seen >= a.seen + 0.1
         and (a.clocked or a.seen_given <= a.issued)  -- else nothing could have shown it""",
+    "a seq against one connection's counter": """
+        select v.id from (select *, unnest(receptions) as used from verdicts) v
+        join copies c on c.id = used where revision = 0 and seq is not null and flags & 9 = 1
+        window stream as (partition by aircraft, receiver, connection order by server_time, c.id)
+        qualify seq < lag(seq) over stream and clock > lag(clock) over stream""",
+    "dated after its first arrival, by more than keeps the times in order": """
+        select id from (
+            select *, unnest(receptions) as used from (
+                select *, lag(time) over (partition by aircraft order by seq) as before
+                from verdicts where revision = 0
+            )
+        ) v join (select id as used, server_time from copies) using (used)
+        where time > greatest(server_time, if(seq is null, 0, before + 0.001)) + 0.0011""",
     "a wrong after_seq": """
         select a.id, a.after_seq, b.seq from paired a join paired b using (aircraft)
         where a.seq is null and (b.seq <= a.after_seq) != (b.sent < a.sent)""",

@@ -133,7 +133,10 @@ def is_passed(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> bool:
     if rerouted and apart_s < _TWIN_S and not lead_s > _CLEAR_S:
         return True  # no transponder sends so soon, so its new path is slower than is known
     unknown = message.footing < Footing.STEADY.value  # so its first frames may be of any age
-    doubted |= unknown and copies[message.copies].flags & YOUNG != 0
+    unknown = unknown and copies[message.copies].flags & YOUNG != 0
+    if unknown and aircraft.late_verdicts and math.isnan(lead_s):
+        return True  # or it could belie an `after_seq` that has been given
+    doubted |= unknown
     sure = message.third != NONE and message.clocked and message.spread_s < ROUGH_S
     if (
         doubted
@@ -266,7 +269,8 @@ def _by_one_receiver(
                     before += weight * (counted_s > 0.0)
                     after += weight * (counted_s < 0.0)
                 elif stepped or (one_stream and _came_in_one_burst(own, others)):
-                    before, after = before + 2 * sooner, after + 2 * (not sooner)
+                    weight = 1 if stepped and math.isnan(counted_s) else 2  # it may be a straggler
+                    before, after = before + weight * sooner, after + weight * (not sooner)
     return int(before > 2 * after + 1) - int(after > 2 * before + 1)
 
 

@@ -32,6 +32,7 @@ from skywatch.core.intake.repeats import SAME_S
 _MOST_HIDDEN_S: Final = 600.0  # a counter that says more has restarted
 _GROWTH_S: Final = 2.5  # of a queue since the model measured it, or on a slower connection
 _STEP_S: Final = 0.4  # less is the jitter of a floor
+_FAR_OLDER_S: Final = 1.0
 _LEAST_RECEIVERS: Final = 40  # ties get as many copies as so many hear, at least
 _WAIT_STEP_S: Final = 0.125
 
@@ -143,7 +144,7 @@ def note_outvoted(aircraft: Aircraft, message: Message) -> None:
 def _is_dated(message: Message) -> bool:
     """Whether its time is more than a bound: a known feed gave it, and no copy seemed far older."""
     learned = message.footing == Footing.STEADY.value and message.spread_s < UNKNOWN_SPREAD_S
-    agreed = message.claim.time < message.earliest + LIVE_S
+    agreed = message.claim.time < message.earliest + (LIVE_S if message.clocked else _FAR_OLDER_S)
     return agreed and (learned or message.footing == Footing.TIED.value)
 
 
