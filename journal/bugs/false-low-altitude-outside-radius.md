@@ -14,6 +14,9 @@ Open for alerts. Found by an independent test of detection. Twenty airliners ent
 
 **Cost.** In `benchmarks/tracks.py spoofed`, seed 201, the median radius with five hearers or more grew from 117 to 158 m. Windows with four hearers and a point fell from 100 to 98.5%.
 
-**What is left.** In the worst world 11% of alerts are outside. The fix that convicts still believes the altitude, and stands until the track has a place. Three hearers cannot check an altitude at all.
+**Three hearers** cannot check an altitude at all, so a suspect's radius then holds [every height](false-altitude-gets-false-track.md). In two worlds of three receivers, 1,273 of 2,843 points were outside, and now none of 1,662.
+With true altitudes those worlds have 26% fewer points. In `spoofed`, windows with three hearers and a point fell from 98.5 to 96.5%, and the median radius above is 165 m.
 
-Tests: `test_the_radius_holds_a_suspect_whose_altitude_is_false_too` in tests/core/engine/test_tracks.py. Its case of three hearers is expected to fail.
+**What is left.** In the worst world 11% of alerts are outside. The fix that convicts still believes the altitude, and stands until the track has a place.
+
+Tests: `test_the_radius_holds_a_suspect_whose_altitude_is_false_too` in tests/core/engine/test_tracks.py. The next is expected to fail.

@@ -296,20 +296,33 @@ def test_a_suspect_that_descends_steeply_keeps_its_altitude():
     assert stage.points()[-1]["altitude_ft"]
 
 
-UNCHECKED = pytest.mark.xfail(reason="false-low-altitude-outside-radius", strict=True)
-
-
-@pytest.mark.parametrize("hearers", [5, pytest.param(3, marks=UNCHECKED)])
-def test_the_radius_holds_a_suspect_whose_altitude_is_false_too(hearers):
+def spoofed_too_low(hearers, alt_m):
+    """Whether each point is inside its radius, and each alert that has a true position."""
     stage, sites = Jammed(), [(-60, 15), (0, -45), (60, 30), (-10, 50), (30, -20)]
     lat, lon = zip(*(near(*site) for site in sites), strict=True)
     stage.model = Model.blank(make_sites([*"abcde"], lat, lon, 100.0))
     stage.trust_clocks()
     truths = [passing_by(75 * np.cos(k), 75 * np.sin(k), 2 * k) for k in range(12)]
     for k, truth in enumerate(truths):
-        stage.fly(0, 60, passing_by(3 * k, 0), truth, range(hearers), alt_m=7000, head=HEAD + k)
-    inside = []
-    for point in stage.points():
-        truth = truths[int(point["aircraft"], 16) - (HEAD & 0xFFFFFF)](point["time"] - T0)
-        inside.append(distance_km(point["lat"], point["lon"], *truth) < point["radius_km"])
+        stage.fly(0, 60, passing_by(3 * k, 0), truth, range(hearers), alt_m=alt_m, head=HEAD + k)
+
+    def out_km(aircraft, time, lat, lon):
+        return distance_km(lat, lon, *truths[int(aircraft, 16) - (HEAD & 0xFFFFFF)](time - T0))
+
+    points = stage.points()
+    alerts = [alert for alert in stage.incidents if alert.true_lat]
+    return (
+        [out_km(p["aircraft"], p["time"], p["lat"], p["lon"]) < p["radius_km"] for p in points],
+        [out_km(a.aircraft, a.time, a.true_lat, a.true_lon) < a.true_radius_km for a in alerts],
+    )
+
+
+@pytest.mark.parametrize("hearers", [5, 3])
+def test_the_radius_holds_a_suspect_whose_altitude_is_false_too(hearers):
+    inside = spoofed_too_low(hearers, 7000)[0]
     assert len(inside) > 200 and np.mean(inside) > 0.95
+
+
+@pytest.mark.xfail(reason="false-low-altitude-outside-radius", strict=True, raises=AssertionError)
+def test_so_does_that_of_its_alerts():
+    assert np.mean(spoofed_too_low(5, 4500)[1]) > 0.95

@@ -81,7 +81,8 @@ def _note_lean(belief: Belief, told: rg.Sums, free: rg.Sums) -> None:
 @inner
 def note_slide(belief: Belief, place: Point, ranges: Rows[Range], count: int, time: float) -> None:
     """Three ranges fit a place at every height. A filter soon believes one, with no good reason."""
-    if count > 3 or time - belief.altitude_time < _CLIMB_LASTS_S:
+    is_told = time - belief.altitude_time < _CLIMB_LASTS_S and not belief.is_spoofed
+    if count > 3 or is_told:
         belief.height_seen, belief.slide_m = time, 0.0
     elif count == 3:
         height_m, climbed_m = rg.altitude_m(place), 2.0 * _CLIMB_M_S * (time - belief.height_seen)
