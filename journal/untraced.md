@@ -4,7 +4,7 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 
 | kind | what was seen | where |
 | --- | --- | --- |
-| loss, perhaps the feeder's | 713 frames were written to neither connection, in four gaps of up to 2 s. One build's load dropped 830 of 60 million in every run. 16 recorded rows seemed never to have been sent. | [far apart](failing-over-far-apart.md); [cost by role](cost-by-role.md); [seed 77305](fault-checks.md) |
+| loss, perhaps the feeder's | 713 frames were written to neither connection, in four gaps of up to 2 s. One build's load dropped 830 of 60 million in every run. 16 recorded rows seemed never to have been sent. | [far apart](failing-over-far-apart.md); [cost by role](cost-by-role.md); [seed 77305](fault-checks.md); the gaps may be [this bug](bugs/both-nodes-close.md) |
 | no verdict | One message of 400,000 after all scorers paused, and one of 237,000 in an overloaded `world`. With no fault, one verdict of 4 million never reached its operator, nor one `lost` of 785. | [growth](growth-runs.md); the last two at peak, on an independent simulator |
 | no verdict | A change of engine left 11 runs of repeated bytes short of verdicts, and one pair misordered, in 9 million messages. | [a rolling upgrade](rolling-upgrades.md) at peak |
 | order | Six of 57 million messages were against both orders, and five pairs in other runs. | [far apart](failing-over-far-apart.md); [losing a data centre](losing-a-data-centre.md) |

@@ -19,6 +19,8 @@ The log's last entry names the parcels that it lacks, so an entry that was in fl
 
 In neither was a verdict late under no status. So the two untraced runs in which statuses were on time just after such a repair did not repeat. They fit the hole that the [second knock](healed-cut-says-on-time.md) closed.
 
+A second cut, 3 s after the first was mended, also lost nothing. In two runs the returning machine's keeper ended with an error just before it would have been stopped, as its server had left the layout. That is harmless, and not cured.
+
 **Cost.** If the return has to wait, so does what only those feeders hear, under `partial`.
 
 **Tests.** The first of tests/live/ingest/test_failures.py, and tests/cluster/test_shedding.py.

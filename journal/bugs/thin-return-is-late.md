@@ -8,6 +8,7 @@ Found by the fault rig. Its schedule of an upgrade and a rotation broke "most ge
 
 | | before | after |
 | --- | --- | --- |
+| late verdicts in that schedule, one run each | 8 of 32,025 | 2 of 34,520, and every promise held |
 | late verdicts in 20 staged jumps | 35 | 16 |
 | `python -m benchmarks.mixed_faults 8800 8829`: late, of 282,259 | 23,233 | 23,200 |
 | the same: judged twice; misordered; misdated | 1; 0; 410 | 1; 0; 410 |

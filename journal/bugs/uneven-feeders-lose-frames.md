@@ -26,7 +26,7 @@ The check is as strict as before, but now says of each lost reception whether it
 
 In the large runs, one export and two replays said that no archiver had a sound copy of a segment, and worked minutes later. A reader gives each holder 2 s for a first chunk. Untried: ask them all again, for longer, before giving up.
 
-**A way round the rules.** Two nodes [could close a receiver's two connections within a second](parting-loses-frames.md), and a woken node could close a stalled one. That fits the second row's times, after returns, and is cured.
+**A way round the rules.** Two nodes [could close a receiver's two connections within a second](parting-loses-frames.md), and a woken node could close a stalled one. That fits the second row's times, after returns, and is cured. So is [a second way](both-nodes-close.md), when two nodes fall behind together.
 
 **A third look,** with `datacenters --machines 3 --world medium --uneven`. "Recorded once" held in both runs:
 
