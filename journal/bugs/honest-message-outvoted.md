@@ -8,8 +8,9 @@ Found by an independent test with slow second paths: 63 of 8,159. Its script was
 
 **Second cure.** Of 622 in 200 worlds, nearly all that we sampled lay on the crowd's own path, and only a time spoke against them. Now two messages collide only if steady counters date both, which alone cured two in five.
 A contested message on that path, whose time is rough, still waits aside and moves no track. But it is then answered as late, and not as outvoted. Together, 572 became 105.
+That also made messages late whose place had not been passed, most with no `after_seq`. Those keep their `seq` and are outvoted again, which leaves 167.
 
-**Open.** Two worlds have 44 of those. We infer that their lone hearers were set aside. Others are a true claim just after a spoof, or a message that a stepped counter dates.
+**Open.** Two worlds have 44 of those. In each, the lone hearer had been set aside as a mirrored site. Others are a true claim just after a spoof, or a message that a stepped counter dates.
 
 **Nearby.** Two feeders' claim on the crowd's own track could make the crowd's next message late, as if it were a second transmitter's. That now takes calibrated counters.
 It could also outvote an honest message that their earlier ones had crowded out, before its third copy came. It now waits too.

@@ -174,3 +174,14 @@ def test_a_third_lap_in_a_backlog_is_judged_if_its_one_receiver_heard_the_second
     stage = Stage().fly(0, 60, circling, circling, by=[0, 5]).fly(70, 75, circling, circling, [0])
     stage._rows = [(*row[:-1], int(row[1] - T0) // 30) for row in stage._rows]
     assert judged(held(stage, 60, 65, 80, [5]).run()) == Counter(stage.frames)
+
+
+@pytest.mark.parametrize(
+    ("after_s", "by"), [(20, range(4)), (60, range(4)), (20, range(4, 8)), (60, range(4, 8))]
+)
+def test_a_replay_is_judged_while_the_true_aircraft_flies_on(after_s, by):
+    stage = Stage().fly(0, 100, by=range(4))
+    stage.model.radios["zero"], stage.model.radios["zero_ends"] = T0 - 1000, T0 + 200
+    for t in np.arange(10, 30, 0.5):
+        stage.send(t + after_s + 0.2, cruise(t), near(30, 30), by, odd=int(2 * t) % 2)
+    assert judged(stage.run()) == Counter(stage.frames)

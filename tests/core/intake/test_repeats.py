@@ -68,8 +68,9 @@ def test_with_no_counter_a_second_radios_copy_is_known_by_its_place_in_the_strea
     assert turns(busy(again_after), server_time, counted=False).count(2) == repeats
 
 
-def test_a_repeat_is_no_echo_though_its_counter_has_stepped_back_onto_the_last():
+@pytest.mark.parametrize(("back_s", "echo"), [(0.95, False), (1, True)], ids=["stepped", "resent"])
+def test_after_the_other_parity_only_the_very_same_counter_is_an_echo(back_s, echo):
     heard = START + np.array([0, 0.5, 1])
-    frames = frames_of(heard, counter(heard - [0, 0, 0.95]))
+    frames = frames_of(heard, counter(heard - [0, 0, back_s]))
     frames["data"] = [list(position(1, serial)) for serial in (7, 7 + (1 << 34), 7)]
-    assert not np.any(take_all(frames, turns=True).receptions["flags"] & HEARSAY)
+    assert np.any(take_all(frames, turns=True).receptions["flags"] & HEARSAY) == echo

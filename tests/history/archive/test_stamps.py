@@ -207,6 +207,25 @@ def test_a_slower_connection_that_takes_over_is_not_doubled_when_ids_go_by_shard
     assert len(full) <= len(once(rows, np.zeros(0, np.int64))) <= len(full) + YOUNG_ROWS
 
 
+@pytest.mark.parametrize("apart_s", [0.5, 2])
+@pytest.mark.parametrize("slower_s", [0, 1])
+def test_two_connections_that_redial_in_turn_are_not_doubled_when_ids_go_by_shard(
+    apart_s, slower_s
+):
+    full, parts = flying(), []
+    lines = (0, 20), (20, 99), (0, 20 + apart_s), (20 + apart_s, 99)
+    for connection, (since, until) in enumerate(lines):
+        part = full[(full["server_time"] >= since) & (full["server_time"] < until)]
+        part["connection"] = connection
+        part["server_time"] += (0.04 + slower_s) * (connection > 1)
+        parts.append(stamped(part))
+    rows = np.concatenate(parts)
+    rows["server_time"] = np.ceil(rows["server_time"] * 4) / 4
+    rows = rows[np.lexsort((rows["head"] // 4 % 3, rows["server_time"]))]
+    rows["id"] = range(len(rows))
+    assert len(once(rows, np.zeros(0, np.int64))) == len(full)
+
+
 @pytest.mark.parametrize("prompt_redials", [28, 36, 99])
 def test_a_connection_that_is_far_behind_and_redials_is_not_doubled(prompt_redials):
     full, parts = flying(), []

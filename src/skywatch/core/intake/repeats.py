@@ -59,7 +59,8 @@ def count(
         if last.connection != feed.connections:  # it may be sending the same frames again
             turn += last.turn * (counted and step_s >= SAME_S)
         elif counted:
-            echo = abs(step_s) < SAME_S and other.place < last.place  # or else it stepped back
+            # After the other parity, a near counter has stepped back, and an equal one was resent.
+            echo = abs(step_s) < SAME_S and (other.place < last.place or step_s == 0.0)
             turn = last.turn + (not echo)
         elif waited_s >= _LATER_SWEEP_S:
             echo = near and waited_s < _NEXT_SWEEP_S

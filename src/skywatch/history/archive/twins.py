@@ -166,7 +166,10 @@ def _allow_other_stamp(row: Record, other: Record) -> None:
     """For the only two rows of their bytes. Had a repeat come while both connections existed, one
     would have it twice. So if their stamps differ, one connection has left out other frames."""
     covered = _would_have_both(row, other) and _would_have_both(other, row)
-    covered &= _is_undated(row) or _is_undated(other) or not _may_be_either_side(row, other)
+    near_s = LIVE_S if stamps.agree(row.stamp, other.stamp) else SAME_S
+    alike = abs(_sent(row) - _sent(other)) < near_s
+    if not (alike or _is_undated(row) or _is_undated(other)):
+        covered &= not _may_be_either_side(row, other)
     if covered and not _stamps_agree(row, other):
         row.stamp, row.sequel, row.telling = stamps.FIRST, stamps.FIRST, False
 

@@ -75,6 +75,16 @@ def recall(register: Register, aircraft: Aircraft, reception: Record) -> int:
 
 
 @inner
+def are_known(aircraft: Aircraft, sky: Sky, reception: Record) -> bool:
+    """Whether a message with these bytes is still open, or among those remembered."""
+    found, index = _place_of(aircraft, reception) != NONE, aircraft.newest
+    while index != NONE and not found:
+        message = sky.messages[index]
+        found, index = message.body == int(np.int64(reception.body)), message.older
+    return found
+
+
+@inner
 def add(register: Register, aircraft: Aircraft, reception: Record) -> None:
     """A source's first copy of a closed message."""
     place = _place_of(aircraft, reception)

@@ -23,7 +23,7 @@ from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import UNNAMED, Copy
 from skywatch.core.engine.sequencing.context import Sky, Tick, Work
-from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S, Arrival, is_proven, is_tied
+from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S, Arrival, is_tied
 from skywatch.core.engine.sequencing.history.pages import Entry
 from skywatch.core.engine.sequencing.identity import (
     hearers,
@@ -148,7 +148,8 @@ def assign(
             behind = tick.feeds[reception.receiver].footing == Footing.BEHIND.value
         behind &= known < MOST_TURNS  # a frozen aircraft may go on
         looping = recurring and not aircraft.hovering  # so a lap may have no hearer of the last
-        behind |= heard <= known == 1 and not looping and _may_be_slow(aircraft, arrival, tick)
+        if heard <= known == 1 and not looping and _may_be_slow(aircraft, arrival, tick):
+            behind |= hearers.are_known(aircraft, sky, reception)
         behind &= not (overdue and looping and known > 1)
         if heard <= known and (
             trust <= 0
@@ -235,12 +236,21 @@ def _may_be_slow(aircraft: Aircraft, arrival: Arrival, tick: Tick) -> bool:
 def _is_refuted(
     register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, known: int, tick: Tick
 ) -> bool:
-    """Whether the aircraft's other messages speak against a sending that only a time suggests."""
-    if is_proven(arrival, tick.feeds) and arrival.reception.lag_s <= LONGEST_BATCH_S:
-        return known == 1 and returning.was_elsewhere(aircraft, sky, arrival, True)
+    """Whether the aircraft's other messages speak against a sending that only a time suggests.
+
+    A replay is elsewhere too. So they refute no live copy that its zero dates, none on a shared
+    address, and none whose source may have been forgotten as a hearer.
+    """
+    reception = arrival.reception
+    if is_tied(arrival, tick.feeds) and not reception.flags & BACKLOG:
+        usual = reception.lag_s <= LONGEST_BATCH_S or tick.feeds[reception.receiver].queued
+        if usual:
+            return False
+    if tick.now < aircraft.sharing.until or not hearers.are_known(aircraft, sky, reception):
+        return False
     if known >= MOST_TURNS and aircraft.hovering and _is_overdue(register, arrival, known):
         return False  # or a feeder could silence a frozen aircraft, once its hearers have changed
-    return returning.was_elsewhere(aircraft, sky, arrival, False)
+    return returning.was_elsewhere(aircraft, sky, arrival)
 
 
 @inner

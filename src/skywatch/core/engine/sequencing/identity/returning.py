@@ -22,7 +22,6 @@ from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Tick,
 from skywatch.core.engine.sequencing.dating import Arrival, is_tied
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import hearers, memos, recurrence, timings
-from skywatch.core.engine.sequencing.outvoting import CROWD
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, Aircraft
 from skywatch.core.intake.clock import clock_seconds
@@ -91,19 +90,18 @@ def is_expected(
 
 
 @inner
-def was_elsewhere(aircraft: Aircraft, sky: Sky, arrival: Arrival, by_crowd: bool) -> bool:
+def was_elsewhere(aircraft: Aircraft, sky: Sky, arrival: Arrival) -> bool:
     """Whether its other messages leave no room for these bytes at this copy's time."""
     reception, sent, _ = arrival
     found, index = False, aircraft.newest
     for _ in range(min(aircraft.open, len(aircraft.closed_keys))):
         message = sky.messages[index]
-        if hearers.tells_time(message) and not (by_crowd and message.third == NONE):
+        if hearers.tells_time(message):
             found = found or _excludes(aircraft, reception, message.body, message.claim.time - sent)
         index = message.older
     for place, key in enumerate(aircraft.closed_keys):
         later_s = aircraft.closed_times[place] - sent
-        if not found and _excludes(aircraft, reception, chains.body_of(key), later_s):
-            found = not by_crowd or aircraft.heard[place].marks[CROWD - 1] != 0
+        found = found or _excludes(aircraft, reception, chains.body_of(key), later_s)
     return found
 
 
