@@ -20,6 +20,8 @@ One file for each: how it showed, its cause, and what was tried.
 - [fast-clock-thins-archive](fast-clock-thins-archive.md): With a retention of one day, a start with clocks days ahead thins the archive early
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
 - [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
+- [flicker-missed](flicker-missed.md): Without counters, a spoof that flickers was seldom alerted
+- [flushing-feeds-convict](flushing-feeds-convict.md): Feeds with no counters that are all written every 2 s convict honest aircraft
 - [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
@@ -182,7 +184,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [first-seen-in-spot-convicts](first-seen-in-spot-convicts.md): An aircraft that took off in a spot, on an address in use, got an incident
 - [fixless-leavers-stretch-notam](fixless-leavers-stretch-notam.md): Aircraft that never regain their fix stretch a NOTAM
 - [flicker-hides-jump](flicker-hides-jump.md): Without clocks, a jump that flickered before it held was never alerted
-- [flicker-missed](flicker-missed.md): Without counters, a spoof that flickers was seldom alerted
 - [flickering-spoof-cleared](flickering-spoof-cleared.md): A spoof that flickered was cleared while it went on
 - [freeze-at-outage-unjudged](freeze-at-outage-unjudged.md): An aircraft that froze as an outage began got no verdict on its first messages after it
 - [fresh-stream-starts-in-past](fresh-stream-starts-in-past.md): A new stream that was sent on started in the past

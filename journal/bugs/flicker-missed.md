@@ -1,6 +1,6 @@
 # Without counters, a spoof that flickers was seldom alerted
 
-Found by the [second look's benchmark](../second-look.md). In eight worlds of ours, 80 of 240 spoofs of 1 s in 4 were alerted: they were of 5, 20 and 200 km. With clocks all were.
+Open on feeds that come in batches. Found by the [second look's benchmark](../second-look.md). In eight worlds of ours, 80 of 240 spoofs of 1 s in 4 were alerted: they were of 5, 20 and 200 km. With clocks all were.
 
 **Cause.** With no counter a new track needed four paced messages, lest it be an undated backlog, and a flicker has two.
 
@@ -9,5 +9,9 @@ Found by the [second look's benchmark](../second-look.md). In eight worlds of ou
 That left a flicker ahead or behind, of under about 80 km.
 
 **Second fix.** A feed keeps its order, so slow feeds can take turns with quick ones, but no feed does with itself. A flicker in line now counts if two of the old track's last hearers have it too.
+
+**What is left.** We filed that as a cure, since the staged flickers were all alerted. But `benchmarks/second_look.py 73000 73002`, with no counters, alerts only 97 of 530, from 69, and 64 under stalls, from 44. Neither had a false incident.
+On prompt feeds 60 of 60 well-heard flickers are alerted, and on feeds that are written every 0.3 s, 49. So batching is one cause, probably as a hurried message begins no leap. The rest is untraced.
+tests/core/engine/fingerprint/test_limits.py has those feeds as an expected failure.
 
 Test: `test_without_counters_a_spoof_of_one_second_in_four_is_alerted` in tests/core/engine/test_broken_tracks.py. The test after it has the slow feeds.

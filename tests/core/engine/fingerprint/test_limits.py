@@ -155,3 +155,26 @@ def test_lines_that_always_drop_most_frames_mislead_nobody(queued_s):
     h.require_working(result, honest, share=0.1)
     far = [row for row in result.verdicts if row["sent"].error_km >= 100]
     assert len(far) > 5000 and not h.clean(far) and not result.alerts_of(*honest)
+
+
+@pytest.mark.xfail(reason="flushing-feeds-convict", strict=True, raises=AssertionError)
+def test_busy_feeds_that_are_all_written_every_2_s_open_no_incident():
+    for seed in 1, 2, 3:
+        sky = h.Sky(seed, 80)
+        for receiver in sky.add_receivers(20, 150):
+            receiver.flush_s, receiver.has_clock = 2, False
+        sky.add_traffic(250, 250)
+        assert not h.score(sky).alerts
+
+
+@pytest.mark.parametrize(
+    "flush_s", [0, pytest.param(0.3, marks=pytest.mark.xfail(reason="flicker-missed", strict=True))]
+)
+def test_every_well_heard_spoof_of_one_second_in_four_is_alerted(flush_s):
+    for seed in 1, 2, 3:
+        sky = h.Sky(seed, 60)
+        for receiver in sky.add_receivers(12, 250):
+            receiver.flush_s, receiver.has_clock = flush_s, False
+        for flight in sky.add_traffic(20, 200):
+            flight.claim = h.shifted(flight.course, lambda t: (0, 20 * ((t > 30) & (t % 4 < 1))))
+        assert len(h.score(sky).opened()) == 20
