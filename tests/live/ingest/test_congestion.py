@@ -1,10 +1,13 @@
 """Which lags pass for a queue on the way to a node."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
 from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION
 from skywatch.live.ingest.congestion import Congestion
+from skywatch.live.ingest.connections import Sweep
 
 LATE = CLOCKED | BACKLOG
 
@@ -49,6 +52,18 @@ def test_it_lasts_while_late_copies_keep_coming(then):
         assert congestion.lasted_s == second - 97.5
     congestion.note(copies(*then), 113.0)
     assert not congestion.lasted_s
+
+
+@pytest.mark.parametrize(("unheard_s", "is_congested"), [(3, True), (10, False)])
+def test_a_missing_packet_counts_only_while_its_feeder_answers_probes(unheard_s, is_congested):
+    links = [
+        mock.Mock(sender=n, closed=False, has_hole=True, unheard_s=unheard_s) for n in range(4)
+    ]
+    congestion = Congestion()
+    congestion.note(copies((range(8), 0)), 100.0)
+    for second in (101, 102):
+        congestion.note(copies((range(4, 8), 0)), second, Sweep([], plain=tuple(links)))
+    assert bool(congestion.lasted_s) == is_congested
 
 
 @pytest.mark.xfail(reason="delay-not-shown", strict=True, raises=AssertionError)

@@ -13,7 +13,7 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED
-from skywatch.live.ingest.connections import Connection, Sweep
+from skywatch.live.ingest.connections import DEAD_S, Connection, Sweep
 
 _LATE = CLOCKED | BACKLOG
 _FEWEST, _SHARE = 3, 0.25  # of the receivers just heard. TCP shares a narrow link very unevenly.
@@ -49,5 +49,6 @@ class Congestion:
         is_doubted = (self._flags & CLOCKED == 0) & (self._heard < now) & np.isfinite(self._heard)
         asked = {*self._holes, *compress(sweep.plain, np.isin(rows, np.flatnonzero(is_doubted)))}
         self._holes = {c: self._holes.get(c, now) for c in asked if not c.closed and c.has_hole}
-        held_up = (int(c.sender) for c, since in self._holes.items() if since <= now - _HOLE_S)
+        lasting = (each for each, since in self._holes.items() if since <= now - _HOLE_S)
+        held_up = (int(each.sender) for each in lasting if each.unheard_s < DEAD_S)
         return [row for row in held_up if row < len(self._heard)]  # it may have a new row

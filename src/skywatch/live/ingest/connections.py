@@ -14,6 +14,8 @@ from skywatch.live.ingest.relays import Relay
 
 PROBE_S: Final = 4
 """A quiet feeder's kernel is probed this often. Its answers tell an idle path from a cut one."""
+DEAD_S: Final = 2 * PROBE_S + 1
+"""One that answers nothing for this long is no longer waited for."""
 
 _GIVE_UP_MS = 20 * 60_000  # with no answer. A feeder's kernel resends for about 15 minutes.
 _SO_MEMINFO = 55  # its first number is the memory that received packets take

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Final
 
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.live.ingest.connections import PROBE_S, Connection
+from skywatch.live.ingest.connections import DEAD_S, PROBE_S, Connection
 
 AFTER_CUT_S: Final = 120.0
 """The longest wait, which is TCP's longest interval."""
@@ -22,7 +22,7 @@ waited for as after a cut."""
 _OUTAGES_TO_WAIT = 3.0
 _BUSY_BYTES_PER_S = 300.0  # several aircraft, which seldom all leave at once
 _ONSET_S = 0.3  # an outage begins within a tick of the last time that all was well
-_MISSED_S, _DEAD_S = PROBE_S + 1, 2 * PROBE_S + 1
+_MISSED_S = PROBE_S + 1
 _RESETTING_S = 10.0  # more than a machine that wakes takes to learn the time
 _WAKING_S = 0.2  # a machine that wakes probes at once, and may be answered before this node runs
 
@@ -66,7 +66,7 @@ class Resends:
             busy = [each for each in self._silent if each.bytes_per_s > _BUSY_BYTES_PER_S]
             self._silent = {each: self._silent[each] for each in busy}
         self._was_cut &= bool(self._silent)
-        return any(min(each.unheard_s, now - self._out_at) < _DEAD_S for each in self._silent)
+        return any(min(each.unheard_s, now - self._out_at) < DEAD_S for each in self._silent)
 
     def note_congestion(self, now: float, lasted_s: float) -> None:
         """Call it each tick. A full queue drops packets, so once it ends each is heard out."""
