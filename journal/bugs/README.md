@@ -371,8 +371,10 @@ One file for each: how it showed, its cause, and what was tried.
 - [replace-stops-live-machine](replace-stops-live-machine.md): `machines replace` with a live machine's name ended the majority
 - [replace-takes-last-scorer](replace-takes-last-scorer.md): `machines replace` of a healed machine took running nodes to one that had not started
 - [replay-waits-on-frozen-gateway](replay-waits-on-frozen-gateway.md): The client waited 135 s for a replay from a frozen gateway
+- [replayed-frames-unjudged](replayed-frames-unjudged.md): A replay of an aircraft that flew on got no verdict and no alert
 - [report-disagrees](report-disagrees.md): A report disagreed with its own rows and with its event's page
 - [report-gives-old-level](report-gives-old-level.md): A report gave a flight's level from before the jam
+- [resent-second-takes-second-seq](resent-second-takes-second-seq.md): Frames that one stream sent again got second verdicts
 - [reshard-has-no-limit](reshard-has-no-limit.md): `reshard` took any number
 - [restart-enrols-revoked-uuid](restart-enrols-revoked-uuid.md): A restart of `up` enrolled a revoked UUID again
 - [restart-merges-repeats](restart-merges-repeats.md): After an ingest node restarts, `export` can merge two receptions of the same bytes
@@ -488,6 +490,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [two-connections-lose](two-connections-lose.md): Two connections could lose receptions
 - [two-exports-hang](two-exports-hang.md): Of two exports of a stopped folder, one hung for good
 - [two-feeders-hide-spoof](two-feeders-hide-spoof.md): Feeders that report false positions can hide a thinly heard jump
+- [two-redials-exported-twice](two-redials-exported-twice.md): Two connections with no counter that redialled in turn were exported twice
 - [two-reshards-livelock](two-reshards-livelock.md): Two reshards close together stopped all verdicts for good
 - [two-rotations-shut-out](two-rotations-shut-out.md): Two rotations that overlapped shut a machine out
 - [two-stalls-undate-feeds](two-stalls-undate-feeds.md): After two stalls close together, feeds with no counter counted as a backlog for good

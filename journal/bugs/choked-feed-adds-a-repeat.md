@@ -1,6 +1,6 @@
 # A feed on a choked line gives repeated bytes a verdict too many
 
-Cured where the aircraft's other messages are heard, and otherwise a limit. Found by our own fault check, where a machine was held to 1 Mbit/s and nine repeated positions had more verdicts than sendings.
+Cured where the aircraft's other messages are heard and its address is not shared, and otherwise a limit. Found by our own fault check, where a machine was held to 1 Mbit/s and nine repeated positions had more verdicts than sendings.
 
 **Cause,** from five of those verdicts and the code. The feed had fallen 0.3 to 5 s behind with nothing to show it, so its copy was near no known sending.
 Since its receiver had heard the bytes before, that was believed.

@@ -28,5 +28,3 @@ Using that time only to match the copy, while its message stayed undated, gave 7
 The run above was `tests/finds/record/stalled-laps-unjudged.py`, as of 11b6a3e0. tests/core/engine/test_recurrence.py has laps at a frozen node, and what is open as an expected failure.
 
 **Fifth fix.** [Every hearer is counted](../remembering-hearers.md#counting-every-hearer), and 200 mixed worlds have none short, from 11. Still open are a first lap of over 72 messages, a ninth prompt hearer, and the undated receiver that has missed a lap.
-
-Intake also took a repeat for an echo, if its counter had stepped back to near the last one's. The other parity in between now shows that it is none. At first that gave a resent frame a second verdict, as an independent test found, so an equal counter is always an echo.

@@ -175,6 +175,7 @@ def test_a_feed_that_is_part_of_a_lap_behind_adds_no_lap(counters):
     stage = Stage().fly(0, 60, looping, looping, by=range(3), clocked=counters)
     sent, stage.model.clocks["island"][5:7] = Counter(stage.frames), 0
     stage.model.radios["delay_spread_s"][5:7] = 0.01
+    stage.model.radios["behind_s"][5:7] = 3 * (not counters)
     for t in np.arange(25, 50, 0.5):
         stage.send(t, looping(t), looping(t), [5, 6], clocked=counters)
         stage.hold_back(2, t + 2.75)
@@ -195,3 +196,11 @@ def test_a_copy_that_is_one_lap_late_is_judged_as_the_lap_that_it_may_be():
     slow, lap = world(5), world(15)
     assert_alike(slow, lap)
     assert judged(lap.run())[lap.frames[-1]] == 2 and not lap.incidents
+
+
+@pytest.mark.usefixtures("no_turns")
+def test_with_no_counters_a_lap_that_begins_with_a_jump_is_judged_from_a_new_hearer():
+    stage = Stage()
+    for t in np.arange(0, 40, 0.5):
+        stage.send(t, cruise(t % 12), cruise(t), [5] if t == 36 else [0, 1], clocked=False)
+    assert judged(without_counters(stage).run()) == Counter(stage.frames)

@@ -246,6 +246,8 @@ def _is_refuted(
         usual = reception.lag_s <= LONGEST_BATCH_S or tick.feeds[reception.receiver].queued
         if usual:
             return False
+    if not (reception.clock or _may_be_slow(aircraft, arrival, tick)):
+        return False  # claims may jump back, and with no counter such bytes are owed a verdict
     if tick.now < aircraft.sharing.until or not hearers.are_known(aircraft, sky, reception):
         return False
     if known >= MOST_TURNS and aircraft.hovering and _is_overdue(register, arrival, known):
