@@ -86,3 +86,12 @@ def test_a_step_back_by_less_than_a_flush_is_no_lag(flush_s, step_s):
     copies = take_all(frames).receptions[500:]
     errors_s = np.abs(copies["server_time"] - copies["lag_s"] - heard[500:])
     assert errors_s[copies["flags"] & CLOCKED != 0].max() < 0.2
+
+
+@pytest.mark.parametrize(("high_s", "count"), [(1, 1), (3, 1), (3, 5)])
+def test_stamps_that_are_too_high_cost_a_queued_feed_no_other_frames_date(high_s, count):
+    heard = heard_times(70)
+    sent = heard + np.interp(heard - START, [40, 50, 70], [0, 12, 18])
+    wrong = np.isin(np.arange(len(heard)), range(2700, 2700 + count))
+    copies = take_all(frames_of(flushed(sent), counter(heard + high_s * wrong))).receptions
+    assert np.abs(copies["server_time"] - copies["lag_s"] - heard)[~wrong].max() < 0.2

@@ -66,6 +66,8 @@ TRACK = np.dtype(
         ("run_carried", "f8"),  # the floor that would leave it the lag of the frame before it
         ("last_s", "f8"),  # the clock of the last frame that the floor explained
         ("last_time", "f8"),
+        ("leap_s", "f8"),  # the clock's latest long advance from one such frame to the next
+        ("leapt", "f8"),  # its server time
         ("orderly_from", "f8"),  # until this server time, its frames may come out of order
         ("changed", "f8"),  # server time at which the clock last moved
         ("clock", "i8"),
@@ -174,7 +176,14 @@ def _follows_step(track: Record, seconds: float, time: float, lag: float) -> boo
         return False
     if track.run_frames and track.run_went_back:
         return bool(lag > max(track.run_back_s, _JUMP_BACK_S) - _TOUCHING_S)
-    return bool(seconds < track.last_s - _JUMP_BACK_S)
+    return _went_back_s(track, seconds, time) > _JUMP_BACK_S
+
+
+@inner
+def _went_back_s(track: Record, seconds: float, time: float) -> float:
+    """From the last frame's clock. A clock that only returns from a recent leap has not."""
+    back_s = float(track.last_s - seconds)
+    return 0.0 if back_s <= track.leap_s and time < track.leapt + PAUSE_SHOWN_S else back_s
 
 
 @inner
@@ -195,6 +204,9 @@ def _stay(track: Record, seconds: float, time: float, lag: float) -> None:
 def _explain(track: Record, seconds: float, time: float) -> None:
     """Note a frame that the floor accounts for, whether prompt or queued."""
     track.gained_s = max(track.gained_s - 0.5 * (time - track.last_time), 0.0)
+    leap_s = seconds - track.last_s
+    if leap_s > 0.5 * track.leap_s or time > track.leapt + PAUSE_SHOWN_S:
+        track.leap_s, track.leapt = leap_s, time
     in_order = seconds > track.last_s - _ECHO_S
     track.ordered_frames = min(track.ordered_frames + 1, _ORDERED_FRAMES) * in_order
     track.last_s, track.last_time = seconds, time
@@ -233,7 +245,8 @@ def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
     offset = time - seconds
     from_run = offset - track.run_floor
     orderly = _is_orderly(track, time)
-    went_back = seconds < max(track.newest, track.last_s - (_JUMP_BACK_S if orderly else LIVE_S))
+    went_back = _went_back_s(track, seconds, time) > (_JUMP_BACK_S if orderly else LIVE_S)
+    went_back |= seconds < track.newest
     queued = track.epoch > 0 and lag > 0.0 and not went_back and not track.run_went_back
     was_behind = track.run_frames and track.run_floor - track.floor > LIVE_S
     if queued and was_behind and abs(from_run) > LIVE_S and time > track.run_since:

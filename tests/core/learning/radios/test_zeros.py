@@ -141,3 +141,10 @@ def test_a_minoritys_early_bounds_move_no_other_zero_if_no_message_came_then(wro
         crowd.hears(1, late_s, ZEROS - only(wrong, ahead_s))
         assert np.abs(crowd.radios["zero"] - ZEROS)[sound].max() < 0.1
     assert crowd.has(ZEROS)
+
+
+def test_one_early_stamp_is_no_step():
+    crowd = Crowd().hears(10).hears(1, 0.2)
+    crowd.coming["clock"][-1] -= COUNTS_PER_S
+    crowd.coming["lag_s"] = 0.2 + only([7], 1)
+    assert not crowd.hears(3).radios["zero_since"].any()

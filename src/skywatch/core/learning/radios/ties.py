@@ -103,6 +103,7 @@ COUNTER: Final = np.dtype(
         ("late", behind.LATENESS),
         ("missed_by", "u4"),
         ("lowest_by", "u4"),
+        ("strays", "i4"),  # its latest copies in a row that were well above `usual`
         ("carried", "?"),  # its `bound` is from before a step that intake measured
     ],
     align=True,
@@ -161,6 +162,8 @@ def _note(
         tied, quiet_s = False, min(abs(seen - counter.last.seen), LIVE_S)
         if copy.flags & CLOCKED and _leads(counter, radio, copy, reading_s):
             tied = _share(radios, message, copy, reading_s, once, counters, pairs)
+            above = seen - reading_s > counter.usual + _JITTER_S
+            counter.strays = min(counter.strays + 1, 2) * above
             counter.usual = min(seen - reading_s, counter.usual + FRESH_RISE * quiet_s)
             if not aside:
                 _hold(message.latest if message.first.held else message.first, copy, reading_s)
@@ -346,9 +349,11 @@ def _upset_by_arrivals(anchor: Record, copy: Record, reading_s: float, counters:
     if min(moved_s, other_s) > _JITTER_S or not 2 * _JITTER_S < max(moved_s, other_s) < math.inf:
         return False
     seen, step_s = copy.server_time, copy.server_time - reading_s - counter.usual
+    strays = counter.strays + 1 if moved_s > other_s else other.strays
     if moved_s <= other_s:
         counter, seen, step_s = other, anchor.seen, anchor.seen - anchor.reading_s - other.usual
-    _note_step(counter, seen, step_s * (step_s > LIVE_S))  # less may be one copy's delay
+    if step_s < 0.0 or strays > 1:  # one alone may be a wrong stamp
+        _note_step(counter, seen, step_s * (step_s > LIVE_S))  # less may be one copy's delay
     return True
 
 
