@@ -58,6 +58,7 @@ The rule never fired in ten minutes each of 18 scenarios, with 16 receivers to a
 The first had worked on a queue in the feeders' own kernel, for 18 of 24 connections. But with a distant queue, small writes leave whole and are resent whole.
 The second costs a system call a tick for each counterless feeder that sent no position in it.
 An independent test of it found that connections which died with a packet missing kept `partial` on for its whole run. One that has answered no probe for 9 s now does not count.
+That case then had about 10 s of `partial`. Seed 9413 of the choke had none late under no status, but `partial` ended 21.8 s after the repair, and the last late verdict came at 20.0.
 
 **A pause that stops the machine's clock** leaves no gap in its uptime or its kernel's timers. The only sign is the leap as it learns the time again, which now begins the same wait. That is tested with a stepped clock, and not on a real virtual machine.
 
