@@ -69,6 +69,10 @@ Marking receivers that are set aside, and eight for 72 messages, then took the l
 | 6ec37f57 | 11 | 56 | 142 | 2,305 | 9,165 | 572 | 159,205 | 1,302 | 780,886 |
 | after | 0 | 43 | 28 | 3 | 4,106 | 105 | 163,521 | 1,301 | 780,732 |
 | edd3d1d6, with two mends and others' changes | 0 | 48 | 25 | 3 | 3,990 | 167 | 162,134 | 1,314 | 781,266 |
+| with [replays spared](bugs/replayed-frames-unjudged.md) | 0 | 57 | 28 | 4 | 3,850 | 166 | 162,014 | 1,310 | 781,625 |
+| the same code on fresh seeds, 3001 to 3200 (1,859,357 messages) | 0 | 37 | 88 | 1 | 4,731 | 298 | 169,883 | 1,480 | 810,426 |
+
+So no fewer are judged twice than before. Verdicts beyond the sendings, which are mostly lawful ones with no counter, rose from 3,162 to 4,618.
 
 **A mistake.** At first a time with no counter was also refuted by another message within 0.3 s. That took a wobbling world from 7 copies with no verdict in 2 s to 17, so only places now refute such a time.
 

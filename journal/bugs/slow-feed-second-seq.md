@@ -69,5 +69,5 @@ With calibrated clocks the same flight gets no spare verdict. What is open is an
 
 Also open, and not traced: after a cut of ten minutes at [`world`](../world-runs.md#the-third-visit), 8 of 461,000 timed messages got a second, late verdict within ten minutes of their first.
 
-With [every hearer counted](../remembering-hearers.md#counting-every-hearer), 48 of 1,850,070 messages are judged twice. Many are a loop's bytes that a feed with no counter brings about a lap late.
+With [every hearer counted](../remembering-hearers.md#counting-every-hearer), 57 of 1,850,070 messages are judged twice, which is no fewer. Many are a loop's bytes that a feed with no counter brings about a lap late.
 That part is a limit, whose two worlds are in `test_a_copy_that_is_one_lap_late_is_judged_as_the_lap_that_it_may_be`.
