@@ -52,3 +52,21 @@ Seeds 73000 to 73002 together have 100.0%, and seven others each have 99.0% or m
 | 7002 | 4; 5 or more | 97.9; 89.3% | Near misses: 99% of errors are within about 510 m, and the median radius is 370; 297 m. |
 
 The first two are wrong answers, and are open, with no test. They look like [a track at the other place that fits three ranges](bugs/track-on-wrong-side.md), but we did not trace them.
+
+## What the cures cost, against 2335af33
+
+Pairs are 2335af33; ed8e1533, on fresh seeds: 95000 to 95002, and to 95031 for real timing. Neither had a false incident, in 1,531 simulated flight-hours or on real timing.
+
+| case | episodes | in 5 s, % | in 30 s, % | confirmed, % | honest messages clean, % |
+| --- | --- | --- | --- | --- | --- |
+| `everyday` | 959 | 93; 92 | 97; 97 | 97; 91 | 90.7; 90.8 |
+| `coast-8` | 155 | 54; 53 | 78; 78 | 54; 34 | 11.8; 12.0 |
+| `coast-14` | 213 | 70; 69 | 86; 86 | 75; 58 | 46.0; 46.1 |
+| `coast-22` | 226 | 80; 78 | 95; 95 | 91; 75 | 70.9; 71.1 |
+| `jamming-drag` | 833 | 72; 70 | 89; 89 | 94; 77 | 89.0; 89.0 |
+| real: a jump of 2 km | 46 | 98; 98 | 98; 98 | | |
+| real: dragged at 40 m/s | 49 | 63; 61 | 86; 88 | | |
+| real: 200 km out on entering | 43 | 77; 79 | 93; 93 | | |
+
+The median in `jamming-drag` rose from 2.1 to 2.8 s, probably by [the margin for stopped drifts](bugs/error-under-680-m.md). Fewer are confirmed since [three forgers must not confirm](bugs/forgers-frame-aircraft.md).
+On real timing, 7; 5 of 192 spoofs opened an incident only as they ended. True positions there were 98.7; 99.8% inside a median radius of 0.17; 0.50 km, which now [allows for a false altitude](bugs/false-low-altitude-outside-radius.md).
