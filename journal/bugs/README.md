@@ -33,6 +33,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
+- [lone-stamp-loses-queue](lone-stamp-loses-queue.md): A timestamp that is too high can cost a queued feed part of its lag
 - [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
@@ -54,7 +55,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
-- [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
 - [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
 - [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
 - [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
@@ -75,6 +75,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [backlog-fills-wrong-gap](backlog-fills-wrong-gap.md): A backlog with no counter judged its last repeats twice, and not those that were missing
 - [backlog-ids-misorder](backlog-ids-misorder.md): After a large backlog, messages were numbered against both orders
 - [backlog-leap-convicts](backlog-leap-convicts.md): An honest aircraft that seemed to leap within a backlog got an incident
+- [backlog-meets-redial](backlog-meets-redial.md): After an outage, a fresh message was numbered before older ones
 - [backlog-misroutes-suspects](backlog-misroutes-suspects.md): In a tick that caught up, a suspect was not sent where its verdict put it
 - [backup-mixes-two-histories](backup-mixes-two-histories.md): After a folder was put back from a copy, `backup` kept the abandoned history
 - [bad-fix-among-neighbours](bad-fix-among-neighbours.md): Among spoofed neighbours, a bad fix of under a second opened an incident
@@ -185,6 +186,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [fixless-leavers-stretch-notam](fixless-leavers-stretch-notam.md): Aircraft that never regain their fix stretch a NOTAM
 - [flicker-hides-jump](flicker-hides-jump.md): Without clocks, a jump that flickered before it held was never alerted
 - [flickering-spoof-cleared](flickering-spoof-cleared.md): A spoof that flickered was cleared while it went on
+- [flushed-steps-misdate-everyone](flushed-steps-misdate-everyone.md): Steps shorter than a flush got every verdict dated early
 - [freeze-at-outage-unjudged](freeze-at-outage-unjudged.md): An aircraft that froze as an outage began got no verdict on its first messages after it
 - [fresh-stream-starts-in-past](fresh-stream-starts-in-past.md): A new stream that was sent on started in the past
 - [frozen-backlog-stalls-shard](frozen-backlog-stalls-shard.md): Spools that held frozen aircraft stalled the whole shard
@@ -462,6 +464,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [store-move-strands-newest](store-move-strands-newest.md): `object-store` took a new address that lacked the newest segment
 - [store-needs-bulk-delete](store-needs-bulk-delete.md): A store with no bulk delete failed every backup but the first
 - [store-never-scrubbed](store-never-scrubbed.md): Nothing read a durable store's only copy again
+- [stray-stamps-lose-clocks](stray-stamps-lose-clocks.md): One early timestamp cost a receiver its clock
 - [stray-timestamp-misdates-capture](stray-timestamp-misdates-capture.md): One wrong timestamp misdates minutes of a merged capture
 - [strayed-clocks-refute-altitude](strayed-clocks-refute-altitude.md): With no calibrator, strayed clocks convicted an honest altitude
 - [streams-pause](streams-pause.md): Streams hang behind two proxies, and pause on a slow link
@@ -495,6 +498,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [two-rotations-shut-out](two-rotations-shut-out.md): Two rotations that overlapped shut a machine out
 - [two-stalls-undate-feeds](two-stalls-undate-feeds.md): After two stalls close together, feeds with no counter counted as a backlog for good
 - [two-streams-say-live](two-streams-say-live.md): A client that follows both streams says "live" while its alerts are stalled
+- [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
 - [type-code-clears-incident](type-code-clears-incident.md): A few frames of type code 18 cleared a 5 km incident
 - [undated-backlog-takes-seq](undated-backlog-takes-seq.md): An undated backlog's old message took the next seq
 - [undone-revocation-empties-export](undone-revocation-empties-export.md): After a revocation was undone, the operator's exports of its past were empty

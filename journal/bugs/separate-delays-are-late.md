@@ -16,3 +16,18 @@ In most of a later sample, one receiver had brought both messages, in the wrong 
 Untried: learning which feeds reorder their frames, and believing their counters. Or ordering such a pair by the same signs that later make one of them late.
 
 Test: `test_few_messages_are_late_when_each_copy_is_delayed_separately` in tests/core/engine/test_late.py, an expected failure.
+
+## Weaker proofs
+
+Late verdicts in four worlds of 40 s from a cold start, of about 4,300 messages each, with counters:
+
+| also a proof of order | late | verdict |
+| --- | --- | --- |
+| nothing more | 42, 87, 24, 46 | |
+| a place that two counters' times bear out within 0.25 s | 9, 31, 14, 35 | Kept. It takes two signs. |
+| one counter against its own stream | 13, 34, 9, 37 | A step back reads the same. |
+| calibrated clocks, though the copy is lone and slow | 8, 35, 13, 37 | The same. |
+| the zeros of two lone copies | 1, 13, 5, 28 | The same. |
+
+All four together passed the first test, but misordered two messages of mixed seed 1027 and a staged step. A late verdict is the safer error.
+With no counters the same worlds have 63, 130, 24 and 49. The last also has 83 against both orders, and more verdicts than messages. In a like world those were second verdicts on one message.

@@ -66,3 +66,7 @@ At first the doubt held however far behind the place was. No test that ran notic
 and not 3.8 s, or after 6.3 s if a sure feed heard every third message. With the limit, 36 staged jumps back gave the same alerts, at the same times, as before.
 
 Tests: tests/core/engine/test_late_starts.py, where the open case is an expected failure.
+
+**A slow fix.** That test's last pair had nearly one place, so place said nothing. But the second came 0.17 s after the first, which no transponder does. Such a message from a new path is now late.
+Going by the order in a shared stream was tried first, and failed: the numbered message held no copy from that stream.
+Fresh seeds 978 to 980 still have one against both orders at each of 0.7 and 1.4 s, in 93,986 messages. They are untraced, and one is now the expected failure.

@@ -90,3 +90,15 @@ Of the 676 rows with a spare verdict, 592 were of repeated bytes, as in [a known
   Three worlds with `twins=0.5` gave none, with or without a cut. Nor did they give a `lost` too early, of which those machines had four.
 
 Tests: tests/core/intake/test_long_queues.py, and tests/core/engine/test_starved_feeders.py, where half pace is an expected failure. The other open causes have no test.
+
+## In worlds of mixed faults
+
+[Most causes are cured](../order-by-proof.md). These are left, on seeds 2001 to 2200:
+
+| seed | what happens | untried cure |
+| --- | --- | --- |
+| 2166 | Every feed is stalled, and single counters step. The whole group's level rises by 17.7 s, and 1,818 are misdated. Why its bounds were lost is untraced. | Let a counter that is upset by another's step keep its bound until a tie breaks. |
+| 2076 | All step back near a failover, and redials recall old floors: 855. | Tell a floor as soon as it moves. |
+| 2128 | Feeds with no counter swing faster than their delays are learned: 710. | Date them by place. |
+| 2190 | Calibrated lines that a step has voided still prove an order, for a second. | Ask no line of a copy whose floor has moved. |
+| 2139 | Arrivals and proofs among waiting messages form a cycle. `fix_time` then backdates the winner, which proves the wrong order. | Number none while one that came sooner waits without a proof. |

@@ -1,6 +1,6 @@
 # Two transmitters in formation on one address were numbered out of order
 
-Open for a feed whose delay was never learned, and otherwise cured. Found by an independent test of verdicts. Both fall on one track, and places along a track are taken as proof of order.
+Found by an independent test of verdicts. Both fall on one track, and places along a track are taken as proof of order.
 
 Place no longer counts on a track that gets more messages than one transponder sends, nor alone against two counters' times. Of about 16,000 messages,
 on three seeds:
@@ -34,7 +34,7 @@ Calibrated clocks now tell such a pair, and without them the second is late (`pr
 With half of all flights on borrowed addresses and a node cut off, the pairs of seeds 23 and 27 are gone. Seeds 31 to 33 went from 26 pairs to 23, and from 2,875 late verdicts to 3,709, of 101,000 messages.
 With 2% on borrowed addresses and no fault, 63 of 102,000 are late, against 40.
 
-**Open.** All of those 23 are of one seed. In the four that we traced, one twin's only other hearer was cut off, and the one left was a second slow, with its delay never learned. Its place says nothing, since the latest track is the other twin's.
-Untried: measuring its place along its own track.
+**A feed of unknown delay.** All of those 23 are of one seed. In the four that we traced, one twin's only other hearer was cut off, and the one left was a second slow, with its delay never learned. Its place says nothing, since the latest track is the other twin's.
+Its place is now measured along its own track, and it is late if that puts it before the last message. Seeds 31 to 33 now have none out of order, and 2,841 late of 100,832.
 
 Tests: `test_two_transmitters_in_formation_keep_their_order_with_no_counters` and the next, in tests/core/engine/test_order.py, whose last two are of these cases.

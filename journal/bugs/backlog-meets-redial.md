@@ -1,0 +1,11 @@
+# After an outage, a fresh message was numbered before older ones
+
+Found by an independent check of promises. Plain feeders dial again, and 0.6 s later others deliver a backlog. Of 26,163 messages, 2 were numbered against a counter and 23 dated early.
+
+**Cause, by reading.** Every copy on a new connection had an unsure time, so nothing proved that the fresh message followed the backlog. And one pass chose the next message, by a relation that is not transitive.
+
+**Fix.** A new connection's prompt copy is sure if its zero bears it out. A second pass puts first any message that provably precedes the choice. The same cluster then broke neither promise, in one run.
+
+**A fault of that cure.** `leaps` still counted no such copy as sound, so one long lag backdated a message that five prompt receivers heard. They now count.
+
+Test: the world of sick clocks and restarts in tests/core/engine/test_promises.py showed that fault. The first has no test without a cluster.
