@@ -139,6 +139,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [draft-note-changes-aircraft](draft-note-changes-aircraft.md): A typed note moved to the next aircraft's page
 - [drag-off-loses-true-altitude](drag-off-loses-true-altitude.md): A level drag-off's track lost its true altitude for good
 - [drag-off-stays-clean](drag-off-stays-clean.md): Without clocks, a drag-off stayed clean beyond its resolution
+- [dropped-keeper-crashes](dropped-keeper-crashes.md): A removed machine's keeper crashed
 - [dropped-minus-sign](dropped-minus-sign.md): Three neighbouring sites without their minus sign convicted every aircraft that they heard
 - [duct-with-clocks](duct-with-clocks.md): Six clocks convicted an honest aircraft that they heard through a duct
 - [ducting-opens-incidents](ducting-opens-incidents.md): Honest aircraft heard through a duct got incidents, though every clock was good
@@ -376,6 +377,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [replayed-frames-unjudged](replayed-frames-unjudged.md): A replay of an aircraft that flew on got no verdict and no alert
 - [report-disagrees](report-disagrees.md): A report disagreed with its own rows and with its event's page
 - [report-gives-old-level](report-gives-old-level.md): A report gave a flight's level from before the jam
+- [rerouted-feeds-hide-jump](rerouted-feeds-hide-jump.md): With no counters, feeds that had caught up hid a jump
 - [resent-second-takes-second-seq](resent-second-takes-second-seq.md): Frames that one stream sent again got second verdicts
 - [reshard-has-no-limit](reshard-has-no-limit.md): `reshard` took any number
 - [restart-enrols-revoked-uuid](restart-enrols-revoked-uuid.md): A restart of `up` enrolled a revoked UUID again

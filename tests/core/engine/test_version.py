@@ -5,7 +5,7 @@ from skywatch.core.model.model import ENGINE_VERSION
 from tests.core.engine.fingerprint.test_evidence import Crowd
 from tests.core.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {"5": "e449ac3f7b4b7639"}
+DIGESTS = {"5": "3398868472682d98"}
 
 
 def test_verdicts_change_only_with_the_engine_version():

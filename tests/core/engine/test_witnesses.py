@@ -94,6 +94,14 @@ def test_an_impossible_jump_needs_no_clocks_and_only_two_hearers(km):
     assert "further than an aircraft can fly" in stage.incidents[0].evidence
 
 
+def test_a_jump_is_seen_while_feeds_that_have_caught_up_are_still_thought_slow():
+    stage = clockless().fly(0, 16, by=range(6, 8), clocked=False).fly(16, 20, clocked=False)
+    stage.model.radios["delay_s"][:6] = 1.5
+    stage.fly(20, 30, claim=north(14), clocked=False)
+    stage.run()
+    assert opened_at(stage) == [pytest.approx(23, abs=2)]
+
+
 def test_a_leap_that_clocks_showed_to_end_a_spoof_convicts_nobody_once_they_stop():
     stage = Stage()
     untimed = [receiver for receiver in range(8) if receiver not in PAIR][:2]

@@ -88,6 +88,7 @@ def bring_forward(
     """Redate a message that seems older than the last one, though its place is further on.
 
     One copy's own time or arrival must agree with that place, or the error of a guessed delay.
+    Learned delays alone are left as they are, since a jump's messages could not be moved alike.
     """
     claim, placed = message.claim, aircraft.last_time + message.lead_s
     if message.repeat or not claim.time + SAME_S < aircraft.last_time < placed - SAME_S:
@@ -95,7 +96,7 @@ def bring_forward(
     found = message.footing == Footing.BEHIND.value and message.witness != NONE
     found &= placed - claim.time < _GUESS_SIGMAS * message.spread_s
     for copy in copies[message.copies : message.copies + message.count]:
-        if not copy.flags & HEARSAY:
+        if (copy.flags & CLOCKED or message.clocked) and not copy.flags & HEARSAY:
             sent = copy_sent_at(copy, feeds)[0]
             came = sent + copy.lag_s * (not feeds[copy.receiver].queued)
             found |= min(abs(sent - placed), abs(came - placed)) < timings.NEXT_SENDING_S

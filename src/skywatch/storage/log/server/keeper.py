@@ -63,6 +63,7 @@ class _Keeper:
     def __init__(self, store: Store, machine: str, disk: Disk, give_way: GiveWay) -> None:
         self._store = store
         self._machine = machine
+        self._address = store.links.access.server(machine)  # a later layout may drop it
         self._disk = disk
         self._give_way = give_way
         self.slowness = Slowness(store, machine, disk.folder, self._is_busy)
@@ -208,9 +209,7 @@ class _Keeper:
         while True:
             broken = asyncio.Event()
             with suppress(*BROKEN):
-                async with connection(
-                    access, access.server(self._machine), SYSTEM, broken
-                ) as client:
+                async with connection(access, self._address, SYSTEM, broken) as client:
                     self._system = client
                     await broken.wait()
             await asyncio.sleep(_LOOK_S / 4)
@@ -218,8 +217,7 @@ class _Keeper:
     async def _ask_complaints(self) -> str:
         with suppress(*BROKEN):
             if self._system:
-                name = self._store.links.access.server(self._machine).name
-                answer = await ask_server(self._system, name, "HEALTHZ", details=True)
+                answer = await ask_server(self._system, self._address.name, "HEALTHZ", details=True)
                 return str(answer.get("data", {}).get("errors"))
         return ""
 
