@@ -157,7 +157,6 @@ def test_lines_that_always_drop_most_frames_mislead_nobody(queued_s):
     assert len(far) > 5000 and not h.clean(far) and not result.alerts_of(*honest)
 
 
-@pytest.mark.xfail(reason="flushing-feeds-convict", strict=True, raises=AssertionError)
 def test_busy_feeds_that_are_all_written_every_2_s_open_no_incident():
     for seed in 1, 2, 3:
         sky = h.Sky(seed, 80)

@@ -108,7 +108,7 @@ def seat_hearers(
     panel: Rows[Witness], tally: Tally, crowd: Crowd, spans: Rows[Span], all_states: bool
 ) -> int:
     """Start a panel with those who heard, and return how many they are."""
-    size = 0
+    size = unvouched = 0
     for slot in range(tally.hearers):
         receiver, heard, measured = tally.receiver[slot], tally.heard[slot], tally.measured[slot]
         radio = crowd.radios[receiver]
@@ -120,6 +120,11 @@ def seat_hearers(
                 read_level(witness, mean_level_db(tally, slot), measured, crowd)
             witness.reading[ORDER] = tally.late_ms[slot] / (1000 * heard)
             witness.weight[ORDER] = 1 / (radio.delay_spread_s * radio.delay_spread_s + 1e-6)
+            unvouched += witness.outcome == HEARD_SOME
+    if 2 * unvouched > size:  # then so are most of the silent
+        for witness in panel[:size]:
+            if witness.outcome == HEARD_SOME:
+                witness.outcome = UNSAMPLED
     return size
 
 
