@@ -21,6 +21,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
 - [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
 - [flicker-missed](flicker-missed.md): Without counters, a spoof that flickers was seldom alerted
+- [flushing-feeds-convict](flushing-feeds-convict.md): Feeds with no counters that are all written every 2 s convict honest aircraft
 - [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
@@ -187,7 +188,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [flicker-hides-jump](flicker-hides-jump.md): Without clocks, a jump that flickered before it held was never alerted
 - [flickering-spoof-cleared](flickering-spoof-cleared.md): A spoof that flickered was cleared while it went on
 - [flushed-steps-misdate-everyone](flushed-steps-misdate-everyone.md): Steps shorter than a flush got every verdict dated early
-- [flushing-feeds-convict](flushing-feeds-convict.md): Feeds with no counters that are all written every 2 s convict honest aircraft
 - [freeze-at-outage-unjudged](freeze-at-outage-unjudged.md): An aircraft that froze as an outage began got no verdict on its first messages after it
 - [fresh-stream-starts-in-past](fresh-stream-starts-in-past.md): A new stream that was sent on started in the past
 - [frozen-backlog-stalls-shard](frozen-backlog-stalls-shard.md): Spools that held frozen aircraft stalled the whole shard

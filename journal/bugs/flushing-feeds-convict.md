@@ -22,4 +22,4 @@ But hearing still did, and that alone favours any place nearer the middle of the
 
 `unbatched` and `no-clocks-untrained` alert as before. Spans that bridge a feed's regular gaps should win that back, and are untried.
 
-Test: `test_busy_feeds_that_are_all_written_every_2_s_open_no_incident` in tests/core/engine/fingerprint/test_limits.py.
+Test: `test_busy_feeds_that_are_all_written_every_2_s_open_no_incident` in tests/core/engine/fingerprint/test_limits.py. The next is expected to fail, for the missed spoofs.

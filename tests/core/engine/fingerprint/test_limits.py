@@ -157,13 +157,29 @@ def test_lines_that_always_drop_most_frames_mislead_nobody(queued_s):
     assert len(far) > 5000 and not h.clean(far) and not result.alerts_of(*honest)
 
 
+def flushing(seed, flush_s):
+    sky = h.Sky(seed, 80)
+    for receiver in sky.add_receivers(20, 150):
+        receiver.flush_s, receiver.has_clock = flush_s, False
+    sky.add_traffic(250, 250)
+    return sky
+
+
 def test_busy_feeds_that_are_all_written_every_2_s_open_no_incident():
-    for seed in 1, 2, 3:
-        sky = h.Sky(seed, 80)
-        for receiver in sky.add_receivers(20, 150):
-            receiver.flush_s, receiver.has_clock = 2, False
-        sky.add_traffic(250, 250)
-        assert not h.score(sky).alerts
+    assert not any(h.score(flushing(seed, 2)).alerts for seed in (1, 2, 3))
+
+
+UNVOUCHED = pytest.mark.xfail(reason="flushing-feeds-convict", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("flush_s", [0.5, pytest.param(2, marks=UNVOUCHED)])
+def test_but_they_alert_most_spoofs_that_enter_200_km_out(flush_s):
+    sky = flushing(1, flush_s)
+    for number in range(20):
+        course = h.straight(*sky.random.uniform(-100, 100, 2), 18 * number, 200, 40)
+        claim = h.shifted(course, h.step(200, 0))
+        sky.flights.append(h.Flight(0x700000 + number, course, claim=claim, start=40))
+    assert len(h.score(sky).opened()) >= 12
 
 
 @pytest.mark.parametrize(
