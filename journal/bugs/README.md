@@ -120,6 +120,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [copy-status-is-the-originals](copy-status-is-the-originals.md): `status` and `start` for a copied folder still reached the original
 - [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forgot who was listening, and who was counted
 - [crash-amid-new-log-locks-gate](crash-amid-new-log-locks-gate.md): A crash of all machines while a log was being created left the gate shut
+- [creep-then-jump-outside-radius](creep-then-jump-outside-radius.md): A spoof that crept before it jumped had its true position outside the radius
 - [cut-off-behind-proxy-keeps-feeders](cut-off-behind-proxy-keeps-feeders.md): A machine that was cut off behind a TCP proxy kept its feeders
 - [cut-off-machine-removed-unasked](cut-off-machine-removed-unasked.md): `machines remove` and `replace` gave up, unasked, all that a cut-off machine held
 - [damaged-backup-passes](damaged-backup-passes.md): `backup` and `restore` passed a damaged backup

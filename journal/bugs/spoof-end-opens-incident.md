@@ -36,4 +36,4 @@ Seeds 1000 to 1047 now have 14 of 288. That the honest messages after such an en
 
 We read three more. One had no clocks. In two, clocks that nobody had vouched for in a minute or more had parted steadily during the drag. They may not convict, but they can excuse:
 a leap alone now convicts nobody if a pair had parted by 300 m on the old track, and no clock prefers that track. Asking that the clocks prefer the new place cured neither.
-That spares one of the two. In the other a doubted site excused the growth. The cost is that such a spoof gets no alert at all, and that a small jump on straying clocks waits for other evidence. The last test of test_jump_and_clock.py has it.
+That spares one of the two. In the other a doubted site excused the growth. The cost is that such a spoof gets no alert at all, and that a small jump on straying clocks waits for other evidence. test_jump_and_clock.py has it.

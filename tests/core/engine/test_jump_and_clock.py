@@ -8,6 +8,7 @@ import pytest
 from tests.core.engine.stage import T0, Stage, cruise
 from tests.core.engine.test_confidence import UNTIMED, partly_timed
 from tests.core.engine.test_witnesses import PAIR, is_only_unconfirmed, opened_at
+from tests.support.skies import distance_km
 
 AHEAD = partial(cruise, east_km=1)
 SLIGHTLY_BEHIND, SLIGHTLY_AHEAD = partial(cruise, east_km=-0.6), partial(cruise, east_km=0.3)
@@ -76,3 +77,13 @@ def test_a_leap_after_a_drag_on_unvouched_clocks_is_the_end_of_a_spoof(km_s, inc
     stage.fly(0, 70, lambda t: cruise(t, north_km=km_s * t), by=(*PAIR, *UNTIMED))
     stage.fly(70, 90, partial(cruise, north_km=70 * km_s - 2.8), by=UNTIMED).run()
     assert len({change.incident for change in stage.incidents}) == incidents
+
+
+def test_the_radius_holds_an_aircraft_whose_claim_crept_before_it_jumped():
+    stage = Stage().fly(0, 20, partial(cruise, north_km=0.62), clocked=False)
+    stage.fly(20, 24, partial(cruise, north_km=0.62), by=PAIR)
+    stage.fly(24, 30, partial(cruise, east_km=20), by=PAIR).run()
+    alert = stage.incidents[0]
+    assert (
+        distance_km(alert.true_lat, alert.true_lon, *cruise(alert.time - T0)) < alert.true_radius_km
+    )

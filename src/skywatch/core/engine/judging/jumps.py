@@ -49,6 +49,7 @@ CONVINCING = 2.0
 FAVOURED = 0.7  # after a silence, in which a spoof could as well have ended
 NOT_AGAINST = -2.0
 
+_UNALERTED_M = 850.0  # a believed track may have crept so far before any clock convicts it
 _PLAIN_LEAP_M = 1300.0
 _SEAMLESS_S = 1.3  # two messages, since a track begins with a pair
 _WELL_HEARD = 0.8
@@ -280,7 +281,7 @@ def true_place(
 ) -> tuple[Point, float]:
     """Where the aircraft is, if the old track is `there`. That may have been a false place too."""
     if is_believed(old, warned):
-        return there, radius_m
+        return there, max(radius_m, _UNALERTED_M)
     known = old.truth
     place = moved(there, (known.dx, known.dy, known.dz), 1.0)
     return place, radius_m + truth.radius_at(known, time)
