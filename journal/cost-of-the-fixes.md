@@ -135,3 +135,14 @@ The same again, after the later fixes:
 | of 30 attacks, alerted in 5 s | 27, 27, 27 | 27, 28, 28 |
 | honest verdicts clean | 86.1 to 86.2% | 86.1% |
 | wrong answers | none | none |
+
+And once each message's hearers were kept, and shades learned. The medians are 15% more cores and 18% more memory. We have not found which fixes cost what.
+
+| | 2335af33 | 907c8c86 |
+| --- | --- | --- |
+| cores | 2.56, 2.60, 2.55 | 2.94, 2.92, 2.97 |
+| memory, GiB | 3.66, 3.83, 3.67 | 4.33, 4.36, 4.29 |
+| verdict p99, s | 1.85, 1.85, 1.85 | 1.87, 1.86, 1.87 |
+| of 30 attacks, alerted in 2 s | 20, 20, 20 | 18, 18, 18 |
+| alerted in 5 s | 26, 27, 27 | 27, 26, 26 |
+| wrong answers | none | none |

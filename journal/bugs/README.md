@@ -29,6 +29,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [guessed-bytes-outvote](guessed-bytes-outvote.md): A feeder that knows a message's bytes beforehand takes its verdict
 - [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
 - [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
+- [import-warps-staggered-captures](import-warps-staggered-captures.md): `import beast` misdated captures that did not start and stop together
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
 - [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
@@ -227,7 +228,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [import-restart-opens-incidents](import-restart-opens-incidents.md): A restart in the first capture warped all the others
 - [import-takes-compressed-capture](import-takes-compressed-capture.md): `import beast` read a compressed capture as noise
 - [import-warps-mixed-clocks](import-warps-mixed-clocks.md): `import beast` warps time when GPS clocks and counters are mixed
-- [import-warps-staggered-captures](import-warps-staggered-captures.md): `import beast` misdated captures that did not start and stop together
 - [incident-stale-when-cut-off](incident-stale-when-cut-off.md): An out-of-date incident came with no `delayed`
 - [inherited-zero-outlives-counter](inherited-zero-outlives-counter.md): After a restart of everything, old zeros made every feed seem hours behind
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it

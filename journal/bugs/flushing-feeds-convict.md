@@ -20,6 +20,8 @@ But hearing still did, and that alone favours any place nearer the middle of the
 | 200 km | 64, now 23 | 6, now 0 |
 | 600 km | 90, now 79 | 3, now 0 |
 
+An independent test found a cost in quiet skies too. Where 9 of 14 feeds flush, 44 of 54 spoofs were alerted, and 52 before.
+
 `unbatched` and `no-clocks-untrained` alert as before. Spans that bridge a feed's regular gaps should win that back, and are untried.
 
 Test: `test_busy_feeds_that_are_all_written_every_2_s_open_no_incident` in tests/core/engine/fingerprint/test_limits.py. The next is expected to fail, for the missed spoofs.

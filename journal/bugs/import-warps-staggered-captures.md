@@ -17,8 +17,12 @@ two sendings. Beyond the overlap there are only such pairs, so they won the medi
 
 The same captures now have every frame within 2 s, and no late verdict.
 
-A replay that was longer than the overlap still won, and we wrongly thought that nothing told the two apart. But the overlap has every aircraft in view, and a replay seldom does. So the run with the most aircraft now wins.
-Unless it has twice as many as any other, the import is refused. That costs captures of one aircraft and its replay, which used to merge, rightly or wrongly.
+A replay that was longer than the overlap still won, and we wrongly thought that nothing told the two apart. But the overlap has every aircraft in view, and a replay seldom does. We let the run with the most aircraft win.
+An independent test of that fix replayed 5 s of eight aircraft under a sky of three, and 1,111 of 3,265 frames were 200 s out, with exit 0.
+
+Now the longest run must also have twice the aircraft of any other, or the import is refused. That costs captures which used to merge, rightly or wrongly.
+
+**Open.** A replay that is both longer and of twice the aircraft still wins. Refusing every second run would cure it, and refuse any captures of a replay attack.
 
 **Tests.** In tests/offline/importers/test_import.py, `test_bytes_sent_again_after_another_capture_ended_do_not_move_a_capture` and
-`test_captures_that_share_only_recurring_bytes_are_refused`. All three cases failed before. `test_nor_does_a_replay_that_is_longer_than_the_overlap` and the next are of the second fix.
+`test_captures_that_share_only_recurring_bytes_are_refused`. All three cases failed before. `test_a_replay_that_could_be_the_overlap_is_refused` is of the second fix, and the next is expected to fail.

@@ -167,7 +167,10 @@ def test_captures_that_began_at_different_times_merge_into_one_recording(tmp_pat
     assert "suspect" not in {v["verdict"] for v in verdicts}
 
 
-def captures_of(folder, *clocks, again=(), gps=False, one_aircraft=0):
+NONE = slice(0)
+
+
+def captures_of(folder, *clocks, again=(), gps=False, one_aircraft=NONE):
     """Of the same 1,000 messages, 0.1 s apart. A clock gives seconds, or NaN while it is down.
 
     The last messages have the bytes of those numbered in `again`.
@@ -175,7 +178,7 @@ def captures_of(folder, *clocks, again=(), gps=False, one_aircraft=0):
     sent_s, frames = np.arange(1000) / 10, np.zeros(1000, FRAME)
     frames["length"], frames["data"] = 14, np.random.default_rng(0).integers(1, 256, (1000, 14))
     frames["data"][:, 0] = 17 << 3
-    frames["data"][:one_aircraft, 1:4] = 7
+    frames["data"][one_aircraft, 1:4] = 7
     frames[1000 - len(again) :] = frames[list(again)]
     paths = [folder / str(row) for row in range(len(clocks))]
     for path, clock in zip(paths, clocks, strict=True):
@@ -216,16 +219,20 @@ def test_bytes_sent_again_after_another_capture_ended_do_not_move_a_capture(tmp_
     assert merged_s == pytest.approx(heard / 10, abs=0.01)
 
 
-def test_nor_does_a_replay_that_is_longer_than_the_overlap(tmp_path):
+@pytest.mark.parametrize(
+    ("again", "one_aircraft"),
+    [(200, slice(200)), (150, NONE), (30, slice(450, 550))],
+    ids=["longer", "of as many aircraft", "shorter, of more aircraft"],
+)
+def test_a_replay_that_could_be_the_overlap_is_refused(tmp_path, again, one_aircraft):
     clocks = down(55, 100, 1), down(0, 45, 1)
-    _, merged_s = captures_of(tmp_path, *clocks, again=range(200), one_aircraft=200)
-
-    assert merged_s == pytest.approx(np.sort(np.r_[0:550, 450:1000]) / 10, abs=0.01)
-
-
-def test_a_replay_of_about_as_many_aircraft_as_the_overlap_has_is_refused(tmp_path):
     with pytest.raises(InputError, match="as if they were replayed"):
-        captures_of(tmp_path, down(55, 100, 1), down(0, 45, 1), again=range(150))
+        captures_of(tmp_path, *clocks, again=range(again), one_aircraft=one_aircraft)
+
+
+@pytest.mark.xfail(reason="import-warps-staggered-captures", strict=True)
+def test_so_is_one_that_is_both_longer_and_of_far_more_aircraft(tmp_path):
+    test_a_replay_that_could_be_the_overlap_is_refused(tmp_path, 200, slice(450, 550))
 
 
 @pytest.mark.parametrize("way", [1, -1])

@@ -153,14 +153,14 @@ def _runs(heard_at: Array, behind_s: Array) -> Iterator[Array]:
 
 
 def _overlap_among(runs: list[Array], aircraft: Array) -> Array:
-    """A replay may be the longer, but it is seldom of the whole sky."""
+    """A replay may be the longer, or have the more aircraft, but seldom both."""
     counts = np.array([len(np.unique(aircraft[run])) for run in runs])
-    if (_CLEARLY_MORE * counts > counts.max()).sum() > 1:
+    if (_CLEARLY_MORE * counts[1:] > counts[0]).any():  # the first is the longest
         raise InputError(
             "the captures share messages at two different times, as if they were replayed, "
             "so it is not known which came first; import each by itself"
         )
-    return runs[counts.argmax()]
+    return runs[0]
 
 
 def _borne_out(behind_s: Array) -> Array:
