@@ -15,3 +15,4 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | exported twice | Both machines of a receiver with no counter paused for 9 s, and each line lacked a tenth of its frames. 214 of 7,068 receptions were doubled. | perhaps [this bug](bugs/sparse-streams-misexported.md) |
 | misdated | 31 of 51,400 verdicts were over 1 s out, and up to 24 s. | a run with healing, a removal and a restore |
 | status | After several whole restarts, statuses said on time for about 1 s while verdicts 48 s old arrived. | |
+| judged twice | Replay attacks on slow feeds with no counters had 68 messages judged twice, where 63459941 had 1. Unjudged ones fell from 558 to 1. | `score` |
