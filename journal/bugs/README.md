@@ -224,6 +224,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [idle-log-hides-verdicts](idle-log-hides-verdicts.md): An idle ingest node made `replay --sample` ignore the archive
 - [idle-machine-stays-slow](idle-machine-stays-slow.md): On a busy host, an idle machine that had been called slow stayed so
 - [idle-node-ends-order](idle-node-ends-order.md): An ingest node with no feeders ended the others' order after an outage
+- [import-cuts-out-time](import-cuts-out-time.md): `import beast` cut out long silences and stalls, so honest aircraft jumped
 - [import-from-pipe-drops-frames](import-from-pipe-drops-frames.md): `import beast` drops the start of a capture that comes through a pipe
 - [import-restart-opens-incidents](import-restart-opens-incidents.md): A restart in the first capture warped all the others
 - [import-takes-compressed-capture](import-takes-compressed-capture.md): `import beast` read a compressed capture as noise

@@ -82,6 +82,24 @@ def test_nor_for_several_in_a_row(tmp_path, out_s, count):
     assert times_in(tmp_path / "capture").tolist() == np.where(strays, 9, sent_s).tolist()
 
 
+@pytest.mark.parametrize("silent_s", [120, 630, 30_000])
+@pytest.mark.parametrize("gps", [False, True])
+def test_a_long_silence_keeps_its_length_even_over_midnight(tmp_path, gps, silent_s):
+    sent_s = np.r_[0:20, 20 + silent_s : 40 + silent_s]
+    clocks = (86_300 + sent_s) % 86_400 << 30 if gps else (500 + sent_s) * 12_000_000
+    (tmp_path / "capture").write_bytes(capture_of(clocks))
+
+    assert times_in(tmp_path / "capture", gps).tolist() == sent_s.tolist()
+
+
+def test_two_radios_that_take_turns_make_no_silence(tmp_path):
+    sent_s = np.arange(400) / 10
+    clocks = (500 + sent_s + 5000 * (sent_s // 10 % 2)) * 12_000_000
+    (tmp_path / "capture").write_bytes(capture_of(clocks))
+
+    assert times_in(tmp_path / "capture") == pytest.approx(sent_s, abs=0.4)
+
+
 @pytest.mark.parametrize("option", [False, True])
 def test_each_capture_shows_its_own_kind_of_clock(tmp_path, option):
     sent_s = np.arange(2000) / 20
@@ -206,6 +224,38 @@ def test_the_other_captures_measure_how_long_one_was_down(tmp_path, resumes_at_s
     sent_s, merged_s = captures_of(tmp_path, *clocks)
 
     assert merged_s == pytest.approx(sent_s, abs=0.01)
+
+
+@pytest.mark.parametrize("stalled", [1, 2])
+def test_one_sound_capture_measures_a_stall_of_the_busier_ones(tmp_path, stalled):
+    sent_s, merged_s = captures_of(tmp_path, *[down(45, 55, 545)] * stalled, down(70, 100, 1))
+
+    assert merged_s == pytest.approx(sent_s, abs=0.01)
+
+
+@pytest.mark.parametrize("way", [1, -1])
+def test_a_step_that_could_be_the_other_captures_stall_stays_a_silence(tmp_path, way):
+    clocks = [lambda t: 500 + t + 120 * (t >= 50), lambda t: 900 + t]
+    sent_s, merged_s = captures_of(tmp_path, *clocks[::way])
+
+    assert merged_s == pytest.approx(sent_s + 120 * (sent_s >= 50), abs=0.01)
+
+
+def test_a_replay_amid_the_overlap_does_not_bend_a_capture(tmp_path):
+    frames = np.zeros(400, FRAME)
+    frames["length"], frames["data"][:, 0] = 14, 17 << 3
+    frames["data"][:, 4:] = np.random.default_rng(0).integers(1, 256, (400, 10))
+    frames["clock"] = (500 + np.arange(400)) * 12e6
+    replayed = frames[150:250].copy()
+    replayed["clock"] += 30 * 12_000_000
+    beside = np.concatenate([frames[:150], frames[150:180:3], replayed, frames[280:]])
+    beside["data"][150:160, 4] = 0  # which only it heard
+    paths = [tmp_path / "a", tmp_path / "b"]
+    for path, own in zip(paths, (frames, beside), strict=True):
+        path.write_bytes(encode(own)[0].tobytes())
+
+    with pytest.raises(InputError, match="as if they were replayed"):
+        list(merge_captures(paths, lambda path: read_capture(path, 1e9, False)))
 
 
 SCATTERED = np.random.default_rng(1).permutation(200)

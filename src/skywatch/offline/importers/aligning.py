@@ -30,6 +30,10 @@ _JITTER_S = 0.005  # more than radio takes from one hearer to another
 _CLEARLY_MORE = 2  # times the aircraft of a replay, in the true overlap
 _ANCHORS_TRIED = 3
 _MOST_THREADS = 4  # each holds a whole capture
+_REPLAYED = (
+    "the captures share messages at two different times, as if they were replayed, "
+    "so it is not known which came first; import each by itself"
+)
 
 
 class Shift(NamedTuple):
@@ -66,7 +70,7 @@ def align(paths: Sequence[Path], captures: Iterable[Iterable[Array]]) -> list[Sh
         tries.append(laid := _lay(stretches, messages, anchor))
         if len(laid) == len(stretches) and not _skips(laid):
             break
-    laid = min(tries, key=lambda laid: (-len(laid), _skips(laid)), default={})
+    laid = min(tries, key=lambda laid: _faults(stretches, laid), default={})
     shifts = []
     for capture, path in enumerate(paths):
         own = [laid[row] for row in sorted(laid) if stretches[row].capture == capture]
@@ -81,6 +85,8 @@ def align(paths: Sequence[Path], captures: Iterable[Iterable[Array]]) -> list[Sh
                 "give --gps-clock only if every short capture is a Radarcape's"
             )
         shifts.append(Shift(*map(np.concatenate, zip(*own, strict=True))))
+    if _squeezes(stretches, laid):
+        raise InputError(_REPLAYED)
     return [Shift(at, by_s - shifts[0].by_s[0]) for at, by_s in shifts]
 
 
@@ -156,10 +162,7 @@ def _overlap_among(runs: list[Array], aircraft: Array) -> Array:
     """A replay may be the longer, or have the more aircraft, but seldom both."""
     counts = np.array([len(np.unique(aircraft[run])) for run in runs])
     if (_CLEARLY_MORE * counts[1:] > counts[0]).any():  # the first is the longest
-        raise InputError(
-            "the captures share messages at two different times, as if they were replayed, "
-            "so it is not known which came first; import each by itself"
-        )
+        raise InputError(_REPLAYED)
     return runs[0]
 
 
@@ -199,6 +202,23 @@ def _is_at_another_pace(shift: Shift) -> bool:
     return bool(2 * steps.sum() > len(steps))
 
 
+def _faults(stretches: list[_Stretch], laid: dict[int, Shift]) -> tuple[float, ...]:
+    """The worst first. In doubt a silence stays, since cutting it out would make aircraft jump."""
+    cut_s = sum(by_s[0] - by_s[-1] for _, by_s in laid.values())
+    return -len(laid), _squeezes(stretches, laid), _skips(laid), cut_s
+
+
 def _skips(laid: dict[int, Shift]) -> int:
     """A clock that stalled makes each of the others seem to skip, if they are laid against it."""
     return sum(bool(np.ptp(by_s) > _SKIP_S + _DRIFT * np.ptp(at)) for at, by_s in laid.values())
+
+
+def _squeezes(stretches: list[_Stretch], laid: dict[int, Shift]) -> bool:
+    """Whether time in which frames were heard is cut out. A step of a clock has none in it."""
+    for row, (at, by_s) in laid.items():
+        heard, cut_s = stretches[row].positions, -np.diff(by_s) - _DRIFT * np.diff(at) - _SKIP_S
+        for place in np.flatnonzero(cut_s > 0):
+            first, last = heard.searchsorted(at[place : place + 2])
+            if np.diff(heard[first : last + 1]).max(initial=0) < cut_s[place]:
+                return True
+    return False

@@ -13,11 +13,13 @@ from skywatch.core.intake.clock import COUNTS_PER_S, could_be_gps, gps_seconds, 
 from skywatch.core.intake.records import FRAME
 
 _READ_BYTES = 1 << 20
-_STEP_BACK_S, _STEP_ON_S = -1.0, 600.0  # beyond these the clock jumped, and no time passed
+_STEP_BACK_S, _STEP_ON_S = -1.0, 600.0  # beyond these the clock may have jumped
+_DAY_S = 86_400.0
 _MOST_BYTES_A_FRAME = 500  # a frame takes about 20, and noise holds one by chance in 22,000
 _MOST_STRAY = 0.01  # of GPS times; 7% of a counter's are impossible as such
 _TELLING_CLOCKS, _TELLING_CARRIES = 200, 3
 _STRAYS_IN_A_ROW = 8  # more are taken for two steps of the clock
+_LONGEST_TURN = 5000  # frames of one radio, in a capture that mixes several
 _COMPRESSORS = {
     b"\x28\xb5\x2f\xfd": "zstd",
     b"\x1f\x8b\x08": "gzip",
@@ -30,7 +32,7 @@ _COMPRESSORS = {
 def read_capture(path: Path, start: float, gps_clock: bool) -> Iterator[Array]:
     """FRAME arrays of receiver 0, the first of them seen at `start`.
 
-    Each `id` counts the jumps of the clock so far, and so names an unbroken *stretch* of it.
+    Each `id` counts the clock's jumps and long silences, and so names an unbroken *stretch*.
     `gps_clock` counts only where the timestamps do not show their kind.
     """
     reached, reading_s, elapsed_s, jumps = start, np.nan, 0.0, 0
@@ -38,7 +40,7 @@ def read_capture(path: Path, start: float, gps_clock: bool) -> Iterator[Array]:
         clocks = _clocks(frames)
         if np.isnan(reading_s):
             gps_clock = _is_gps(clocks, gps_clock)
-        ahead = np.append(clocks, _clocks(following)[:_STRAYS_IN_A_ROW])
+        ahead = np.append(clocks, _clocks(following))
         reading_s, elapsed_s, jumps = _time_by_clock(
             frames, ahead, gps_clock, reading_s, elapsed_s, jumps
         )
@@ -91,17 +93,17 @@ def _is_gps(clocks: Array, in_doubt: bool) -> bool:
 def _time_by_clock(
     frames: Array, clocks: Array, gps_clock: bool, reading_s: float, elapsed_s: float, jumps: int
 ) -> tuple[float, float, int]:
-    """`clocks` has the frames' own times, and then the next few."""
+    """`clocks` has the frames' own times, and then the next chunk's."""
     place = 0
     for frame in frames:
         if is_time(frame.clock):
             now_s = _seconds(clocks[place], gps_clock)
             place += 1
             if not _is_stray(reading_s, now_s, clocks[place : place + _STRAYS_IN_A_ROW], gps_clock):
-                if _follows(reading_s, now_s):
-                    elapsed_s += now_s - reading_s
-                elif not np.isnan(reading_s):
-                    jumps += 1
+                follows = _follows(reading_s, now_s, gps_clock)
+                if follows or _ends_a_silence(reading_s, clocks, place - 1, gps_clock):
+                    elapsed_s += _between_s(reading_s, now_s, gps_clock)
+                jumps += not follows and not np.isnan(reading_s)
                 reading_s = now_s
         frame.server_time, frame.id = elapsed_s, jumps
     return reading_s, elapsed_s, jumps
@@ -113,10 +115,30 @@ def _is_stray(before_s: float, now_s: float, following: Array, gps_clock: bool) 
     last_s = np.inf
     for clock in following:
         next_s = _seconds(clock, gps_clock)
-        returns = _follows(before_s, next_s) and abs(next_s - before_s) < abs(next_s - last_s)
-        if returns and not (_follows(before_s, now_s) and _follows(now_s, next_s)):
+        is_nearer = abs(next_s - before_s) < abs(next_s - last_s)
+        is_on_the_way = _follows(before_s, now_s, gps_clock) and _follows(now_s, next_s, gps_clock)
+        if is_nearer and _follows(before_s, next_s, gps_clock) and not is_on_the_way:
             return True
         last_s = next_s
+    return False
+
+
+@inner
+def _ends_a_silence(before_s: float, clocks: Array, place: int, gps_clock: bool) -> bool:
+    """Whether the leap to that clock is time that passed, and not a turn of two mixed clocks."""
+    now_s = _seconds(clocks[place], gps_clock)
+    return (
+        0 < _between_s(before_s, now_s, gps_clock) < _DAY_S
+        and not _any_follows(before_s, clocks[place : place + _LONGEST_TURN], gps_clock)
+        and not _any_follows(now_s - _STEP_ON_S / 2, clocks[:place][-_LONGEST_TURN:], gps_clock)
+    )
+
+
+@inner
+def _any_follows(before_s: float, clocks: Array, gps_clock: bool) -> bool:
+    for clock in clocks:  # noqa: SIM110  (numba has no generators)
+        if _follows(before_s, _seconds(clock, gps_clock), gps_clock):
+            return True
     return False
 
 
@@ -126,5 +148,11 @@ def _seconds(clock: int, gps_clock: bool) -> float:
 
 
 @inner
-def _follows(before_s: float, after_s: float) -> bool:
-    return _STEP_BACK_S < after_s - before_s < _STEP_ON_S
+def _follows(before_s: float, after_s: float, gps_clock: bool) -> bool:
+    return _STEP_BACK_S < _between_s(before_s, after_s, gps_clock) < _STEP_ON_S
+
+
+@inner
+def _between_s(before_s: float, after_s: float, gps_clock: bool) -> float:
+    is_next_day = gps_clock and after_s < before_s - _DAY_S / 2
+    return after_s - before_s + _DAY_S * is_next_day
