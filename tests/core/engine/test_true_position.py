@@ -1,11 +1,13 @@
 """A suspect's true position is of its verdict's own time, whatever the claim does meanwhile."""
 
 import math
+from functools import partial
 
 import numpy as np
 import pytest
 
 from skywatch.base.geo import distance_m, to_point
+from tests.core.engine.fingerprint.test_evidence import Crowd
 from tests.core.engine.stage import T0, Stage, cruise, first, near
 
 
@@ -36,3 +38,14 @@ def test_without_clocks_it_flies_on_from_before_a_jump_and_does_not_follow_the_c
     verdicts = stage.fly(20, 25, lambda t: near(0.03 * t, 900), clocked=False).run()
     errors_km, radii_km = errors_and_radii_km(first(verdicts, 23), cruise)
     assert errors_km.max() < 0.15 and (errors_km < radii_km).all()
+
+
+@pytest.mark.parametrize("out_km", [1.5, 10])
+def test_a_jump_from_a_track_that_no_clocks_checked_has_the_truth_in_its_radius(out_km):
+    crowd = Crowd().fly(0, 40, claim=partial(cruise, north_km=out_km))
+    verdicts = crowd.fly(40, 50, claim=partial(cruise, north_km=out_km, east_km=150)).run()
+    placed = [each for each in verdicts if each["true_radius_km"]]
+    errors_km, radii_km = errors_and_radii_km(placed, cruise)
+
+    assert len(placed) > 10
+    assert (errors_km < radii_km).all() and radii_km.max() <= 100

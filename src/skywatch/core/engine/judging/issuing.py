@@ -61,6 +61,7 @@ def judge(
         nearest = tracking.decode_on(tracks[old], message.body)[2]
         least_m = distance_m(there, nearest)
         there, radius_m = jumps.true_place(tracks[old], there, radius_m, time, warned)
+        radius_m = max(radius_m, jumps.unchecked_m(tracks[old], warned))
         found = reason, there, radius_m if radius_m < math.inf else math.nan, least_m
     convicted = message.track != NONE and is_convicted(tracks[message.track], time)
     if found[0] and not convicted:
@@ -148,7 +149,10 @@ def _convict_jump(track: Track, old: Track, message: Message, reason: int, warne
         reason, radius_m = Reason.LEAP.value, radius_m + jump_m
     standing.convict(track, reason, claim.time, track.began)
     there, radius_m = jumps.true_place(old, there, radius_m, claim.time, warned)
-    truth.offer(track, claim, there, radius_m)
+    if radius_m < truth.radius_at(track.truth, claim.time):
+        track.truth.unchecked_m = 0.0  # so that the same track, flown on, still competes
+        truth.offer(track, claim, there, radius_m)
+        track.truth.unchecked_m = jumps.unchecked_m(old, warned)
     if reason != Reason.LEAP.value and jumps.is_believed(old, warned) and not track.truth.left.time:
         track.truth.left, track.truth.left_radius_m = old.motion, radius_m
         track.truth.left.time -= honest.LATENCY_S

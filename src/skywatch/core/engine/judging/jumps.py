@@ -22,7 +22,7 @@ from skywatch.core.engine.judging.fingerprint.jump import compare
 from skywatch.core.engine.judging.fingerprint.rivals import LONG_JUMP_KM
 from skywatch.core.engine.judging.reasons import Reason, confirms
 from skywatch.core.engine.judging.records import Aircraft, Sky, Track
-from skywatch.core.engine.judging.timing import growth, honest, rivals, truth
+from skywatch.core.engine.judging.timing import growth, honest, rivals, truth, window
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.sequencing.context import Feed
 from skywatch.core.engine.sequencing.dating import is_well_dated
@@ -50,6 +50,7 @@ FAVOURED = 0.7  # after a silence, in which a spoof could as well have ended
 NOT_AGAINST = -2.0
 
 _UNALERTED_M = 850.0  # a believed track may have crept so far before any clock convicts it
+_UNCHECKED_M = 100_000.0  # and so far with no evidence for it
 _PLAIN_LEAP_M = 1300.0
 _SEAMLESS_S = 1.3  # two messages, since a track begins with a pair
 _WELL_HEARD = 0.8
@@ -285,3 +286,15 @@ def true_place(
     known = old.truth
     place = moved(there, (known.dx, known.dy, known.dz), 1.0)
     return place, radius_m + truth.radius_at(known, time)
+
+
+@inner
+def unchecked_m(old: Track, warned: bool) -> float:
+    """How far out a true place from this track could be, for all that the evidence showed."""
+    if not is_believed(old, warned):
+        return float(old.truth.unchecked_m)
+    most_m = min(1e3 * standing.resolution_km(old, old.motion.time), _UNCHECKED_M)
+    if old.motion.time - old.window.time < window.MEMORY_S:
+        east_m, north_m, radius_m = window.offset(old.window)
+        most_m = min(most_m, math.hypot(east_m, north_m) + radius_m)
+    return most_m

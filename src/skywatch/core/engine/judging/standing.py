@@ -163,6 +163,7 @@ def truth(track: Track, claim: Claim) -> tuple[float, float, float, float]:
         misfit_m = track.misfit_m
         if not is_of_height(track.reason):  # beyond the place found, it is a clock's fault
             misfit_m = min(misfit_m, offset_m + found.radius_m)
+        radius_km = max(radius_km, 1e-3 * found.unchecked_m)
         return lat, lon, radius_km, 1e-3 * max(offset_m - found.radius_m, misfit_m)
     if math.isnan(coarse_km):
         coarse = track.reason == Reason.FINGERPRINT.value

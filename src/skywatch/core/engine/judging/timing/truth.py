@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 from skywatch.base.geo import Point, distance_m, dot, east_north_up, minus, moved
 from skywatch.base.jit import inner
-from skywatch.base.rows import Float64, Row, Rows
+from skywatch.base.rows import Float32, Float64, Row, Rows
 from skywatch.core.engine.copies import Claim
 from skywatch.core.engine.judging.timing import fix, height, mirror, window
 from skywatch.core.engine.judging.timing.ranges import Range
@@ -30,7 +30,8 @@ class Truth(Row):
     radius_m: Float64
     parting_m_s: Float64
     left: Motion  # the believed track that its claims jumped from, if any
-    left_radius_m: Float64
+    left_radius_m: Float32
+    unchecked_m: Float32  # how far out that track could have been, while the place rests on it
 
 
 LINEAR_M = 3000.0
@@ -85,6 +86,7 @@ def offer(track: Track, claim: Claim, found: Point, radius_m: float) -> None:
         truth.parting_m_s = _AIRCRAFT_M_S + motion.ground_speed_m_s(track.motion) + unsure_m_s
         truth.time, truth.radius_m = claim.time, radius_m
         truth.dx, truth.dy, truth.dz = minus(found, (claim.x, claim.y, claim.z))
+        truth.left_radius_m, truth.unchecked_m = max(truth.left_radius_m, truth.unchecked_m), 0.0
 
 
 @inner
