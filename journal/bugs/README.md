@@ -293,6 +293,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [misdated-backlog-convicts](misdated-backlog-convicts.md): An honest aircraft got an incident if every counter misdated its backlog alike
 - [misdated-points-leave-radius](misdated-points-leave-radius.md): After a restart, fine track points fell just outside their radius
 - [missing-spool-files-stall-feeder](missing-spool-files-stall-feeder.md): Each deleted spool file held up live frames for 30 s
+- [misspelled-scenario-field](misspelled-scenario-field.md): `--set` ignored a misspelled name inside JSON
 - [mlat-results-convict-jammed](mlat-results-convict-jammed.md): Looped-back MLAT results got honest jammed aircraft incidents
 - [model-folder-copied-whole](model-folder-copied-whole.md): `--model` copied every file in the model's folder to every machine
 - [moved-gap-untold](moved-gap-untold.md): An outage that moved was never told

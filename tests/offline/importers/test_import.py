@@ -92,6 +92,22 @@ def test_a_long_silence_keeps_its_length_even_over_midnight(tmp_path, gps, silen
     assert times_in(tmp_path / "capture", gps).tolist() == sent_s.tolist()
 
 
+@pytest.mark.parametrize("leap", [1, 39])
+def test_a_stray_at_either_end_is_no_silence(tmp_path, leap):
+    sent_s = np.arange(40)
+    (tmp_path / "capture").write_bytes(capture_of((9 + sent_s + 5000 * (sent_s >= leap)) * 12e6))
+
+    assert times_in(tmp_path / "capture") == pytest.approx(sent_s, abs=1)
+
+
+def test_nor_is_a_leap_over_which_the_aircraft_fly_on(tmp_path):
+    frames = run(replace(SMALL, receivers=1, gps_clocks=0)).frames
+    frames["clock"][len(frames) // 2 :] += 3600 * 12_000_000
+    (tmp_path / "capture").write_bytes(encode(frames)[0].tobytes())
+
+    assert times_in(tmp_path / "capture")[-1] == pytest.approx(SMALL.duration_s, abs=2)
+
+
 def test_two_radios_that_take_turns_make_no_silence(tmp_path):
     sent_s = np.arange(400) / 10
     clocks = (500 + sent_s + 5000 * (sent_s // 10 % 2)) * 12_000_000
@@ -233,6 +249,14 @@ def test_one_sound_capture_measures_a_stall_of_the_busier_ones(tmp_path, stalled
     assert merged_s == pytest.approx(sent_s, abs=0.01)
 
 
+def test_radios_that_all_stalled_are_merged_only_if_that_makes_no_jump(tmp_path):
+    sent_s, merged_s = captures_of(tmp_path, down(30, 31, 530), down(60, 61, 560))
+    assert merged_s == pytest.approx(sent_s, abs=1.1)
+
+    with pytest.raises(InputError, match="several radios stalled"):
+        captures_of(tmp_path, down(30, 40, 530), down(60, 70, 560))
+
+
 @pytest.mark.parametrize("way", [1, -1])
 def test_a_step_that_could_be_the_other_captures_stall_stays_a_silence(tmp_path, way):
     clocks = [lambda t: 500 + t + 120 * (t >= 50), lambda t: 900 + t]
@@ -254,7 +278,7 @@ def test_a_replay_amid_the_overlap_does_not_bend_a_capture(tmp_path):
     for path, own in zip(paths, (frames, beside), strict=True):
         path.write_bytes(encode(own)[0].tobytes())
 
-    with pytest.raises(InputError, match="as if they were replayed"):
+    with pytest.raises(InputError, match="messages were replayed"):
         list(merge_captures(paths, lambda path: read_capture(path, 1e9, False)))
 
 

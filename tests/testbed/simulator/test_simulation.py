@@ -189,6 +189,7 @@ def test_operators_cover_all_traffic_even_across_the_antimeridian():
     ("change", "cause"),
     [
         ("fading=3", "has no 'fading'"),
+        ('jamming={"planes":9}', "jamming has no 'planes'"),
         ("liars=2", "liars"),
         ("clocks=good", "clocks"),
         ("hub_receivers=900", "hub is larger"),

@@ -28,12 +28,9 @@ _STRETCHES_APART_S = 1e9
 _SKIP_S, _DRIFT = 0.5, 2e-4
 _JITTER_S = 0.005  # more than radio takes from one hearer to another
 _CLEARLY_MORE = 2  # times the aircraft of a replay, in the true overlap
-_ANCHORS_TRIED = 3
+_ANCHORS_TRIED = 8
 _MOST_THREADS = 4  # each holds a whole capture
-_REPLAYED = (
-    "the captures share messages at two different times, as if they were replayed, "
-    "so it is not known which came first; import each by itself"
-)
+_MOST_SQUEEZED_S = 2.5  # more would make an airliner jump by enough to be alerted
 
 
 class Shift(NamedTuple):
@@ -85,8 +82,11 @@ def align(paths: Sequence[Path], captures: Iterable[Iterable[Array]]) -> list[Sh
                 "give --gps-clock only if every short capture is a Radarcape's"
             )
         shifts.append(Shift(*map(np.concatenate, zip(*own, strict=True))))
-    if _squeezes(stretches, laid):
-        raise InputError(_REPLAYED)
+    if (squeezed_s := _squeezed_s(stretches, laid)) > _MOST_SQUEEZED_S:
+        raise InputError(
+            f"the captures disagree by about {squeezed_s:.0f} s on how much time passed, as if "
+            "messages were replayed or several radios stalled; import each by itself"
+        )
     return [Shift(at, by_s - shifts[0].by_s[0]) for at, by_s in shifts]
 
 
@@ -162,7 +162,10 @@ def _overlap_among(runs: list[Array], aircraft: Array) -> Array:
     """A replay may be the longer, or have the more aircraft, but seldom both."""
     counts = np.array([len(np.unique(aircraft[run])) for run in runs])
     if (_CLEARLY_MORE * counts[1:] > counts[0]).any():  # the first is the longest
-        raise InputError(_REPLAYED)
+        raise InputError(
+            "the captures share messages at two different times, as if they were replayed, "
+            "so it is not known which came first; import each by itself"
+        )
     return runs[0]
 
 
@@ -205,7 +208,7 @@ def _is_at_another_pace(shift: Shift) -> bool:
 def _faults(stretches: list[_Stretch], laid: dict[int, Shift]) -> tuple[float, ...]:
     """The worst first. In doubt a silence stays, since cutting it out would make aircraft jump."""
     cut_s = sum(by_s[0] - by_s[-1] for _, by_s in laid.values())
-    return -len(laid), _squeezes(stretches, laid), _skips(laid), cut_s
+    return -len(laid), _squeezed_s(stretches, laid), _skips(laid), cut_s
 
 
 def _skips(laid: dict[int, Shift]) -> int:
@@ -213,12 +216,12 @@ def _skips(laid: dict[int, Shift]) -> int:
     return sum(bool(np.ptp(by_s) > _SKIP_S + _DRIFT * np.ptp(at)) for at, by_s in laid.values())
 
 
-def _squeezes(stretches: list[_Stretch], laid: dict[int, Shift]) -> bool:
-    """Whether time in which frames were heard is cut out. A step of a clock has none in it."""
+def _squeezed_s(stretches: list[_Stretch], laid: dict[int, Shift]) -> float:
+    """The most time with frames in it that is cut out at once. A step of a clock has none in it."""
+    most_s = 0.0
     for row, (at, by_s) in laid.items():
         heard, cut_s = stretches[row].positions, -np.diff(by_s) - _DRIFT * np.diff(at) - _SKIP_S
         for place in np.flatnonzero(cut_s > 0):
             first, last = heard.searchsorted(at[place : place + 2])
-            if np.diff(heard[first : last + 1]).max(initial=0) < cut_s[place]:
-                return True
-    return False
+            most_s = max(most_s, cut_s[place] - np.diff(heard[first : last + 1]).max(initial=0))
+    return most_s

@@ -8,8 +8,10 @@ import numpy as np
 
 from skywatch.base.errors import InputError
 from skywatch.base.jit import Array, inner, jit, kernel
+from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.intake import beast
 from skywatch.core.intake.clock import COUNTS_PER_S, could_be_gps, gps_seconds, is_time
+from skywatch.core.intake.frames import big_endian, is_position_message
 from skywatch.core.intake.records import FRAME
 
 _READ_BYTES = 1 << 20
@@ -20,6 +22,7 @@ _MOST_STRAY = 0.01  # of GPS times; 7% of a counter's are impossible as such
 _TELLING_CLOCKS, _TELLING_CARRIES = 200, 3
 _STRAYS_IN_A_ROW = 8  # more are taken for two steps of the clock
 _LONGEST_TURN = 5000  # frames of one radio, in a capture that mixes several
+_NEARBY, _NEAR_CPR = 200, 400  # frames on each side of a leap, and about 2 km
 _COMPRESSORS = {
     b"\x28\xb5\x2f\xfd": "zstd",
     b"\x1f\x8b\x08": "gzip",
@@ -95,13 +98,20 @@ def _time_by_clock(
 ) -> tuple[float, float, int]:
     """`clocks` has the frames' own times, and then the next chunk's."""
     place = 0
-    for frame in frames:
+    for row, frame in enumerate(frames):
         if is_time(frame.clock):
             now_s = _seconds(clocks[place], gps_clock)
             place += 1
             if not _is_stray(reading_s, now_s, clocks[place : place + _STRAYS_IN_A_ROW], gps_clock):
                 follows = _follows(reading_s, now_s, gps_clock)
-                if follows or _ends_a_silence(reading_s, clocks, place - 1, gps_clock):
+                if (
+                    follows
+                    or (
+                        elapsed_s > 0  # or the first timestamp may be a stray
+                        and _is_lasting_leap(reading_s, clocks, place - 1, gps_clock)
+                        and not _has_flown_on(frames[:row][-_NEARBY:], frames[row:][:_NEARBY])
+                    )
+                ):
                     elapsed_s += _between_s(reading_s, now_s, gps_clock)
                 jumps += not follows and not np.isnan(reading_s)
                 reading_s = now_s
@@ -124,14 +134,34 @@ def _is_stray(before_s: float, now_s: float, following: Array, gps_clock: bool) 
 
 
 @inner
-def _ends_a_silence(before_s: float, clocks: Array, place: int, gps_clock: bool) -> bool:
-    """Whether the leap to that clock is time that passed, and not a turn of two mixed clocks."""
+def _is_lasting_leap(before_s: float, clocks: Array, place: int, gps_clock: bool) -> bool:
+    """Whether that clock's leap could be a silence, unlike a stray or a turn of two radios."""
     now_s = _seconds(clocks[place], gps_clock)
     return (
         0 < _between_s(before_s, now_s, gps_clock) < _DAY_S
+        and len(clocks) - place > _STRAYS_IN_A_ROW
         and not _any_follows(before_s, clocks[place : place + _LONGEST_TURN], gps_clock)
         and not _any_follows(now_s - _STEP_ON_S / 2, clocks[:place][-_LONGEST_TURN:], gps_clock)
     )
+
+
+@inner
+def _has_flown_on(before: Array, after: Array) -> bool:
+    """Whether an aircraft has moved only a little, so that no long time can have passed."""
+    for one in before:
+        for other in after:
+            (key, lat, lon), (same, to_lat, to_lon) = _fix(one.data), _fix(other.data)
+            if key and key == same and 0 < max(abs(to_lat - lat), abs(to_lon - lon)) < _NEAR_CPR:
+                return True
+    return False
+
+
+@inner
+def _fix(data: Array) -> tuple[int, int, int]:
+    """An airborne position's address and parity, or 0 for any other frame, and its CPR fields."""
+    head, body = big_endian(data, 0, 4), big_endian(data, 4, 11)
+    key = (head << 1 | cpr.is_odd(body)) * is_position_message(data)
+    return key, body >> 17 & 0x1FFFF, body & 0x1FFFF
 
 
 @inner

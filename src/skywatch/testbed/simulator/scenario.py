@@ -185,12 +185,24 @@ def changed(scenario: Scenario, changes: Iterable[str]) -> Scenario:
     try:
         for change in changes:
             name, _, value = change.partition("=")
-            if name not in fields:
-                raise InputError(f"a scenario has no {name!r}; it has {', '.join(fields)}")
             fields[name] = json.loads(value) if value.startswith(("[", "{")) else value
-        return msgspec.convert(fields, Scenario, strict=False, dec_hook=lambda _, text: Path(text))
+        made = msgspec.convert(fields, Scenario, strict=False, dec_hook=lambda _, text: Path(text))
     except (msgspec.ValidationError, json.JSONDecodeError) as error:
         raise InputError(f"cannot change the scenario so: {error}") from error
+    _refuse_unknown("a scenario", fields, msgspec.to_builtins(made, enc_hook=str))
+    return made
+
+
+def _refuse_unknown(owner: str, given: object, taken: object) -> None:
+    """msgspec passes over a name that a dataclass lacks."""
+    if isinstance(given, dict) and isinstance(taken, dict):
+        for name, value in given.items():
+            if name not in taken:
+                raise InputError(f"{owner} has no {name!r}; it has {', '.join(taken)}")
+            _refuse_unknown(name, value, taken[name])
+    elif isinstance(given, list) and isinstance(taken, list | tuple):
+        for each, made in zip(given, taken, strict=True):
+            _refuse_unknown(owner, each, made)
 
 
 def scaled(scenario: Scenario, share: float) -> Scenario:
