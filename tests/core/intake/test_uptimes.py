@@ -26,6 +26,24 @@ def test_frames_of_any_kind_make_one_span_told_about_twice_a_second(clocked, flu
     assert vouches(uptimes, 1) and vouches(uptimes, 59)
 
 
+OVERFULL = pytest.mark.xfail(reason="flushing-feeds-convict", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+@pytest.mark.parametrize(
+    ("flush_s", "rate"), [(1, 400), (2, 30), (2, 400), pytest.param(2, 1500, marks=OVERFULL)]
+)
+def test_a_span_bridges_a_feeds_regular_gaps_but_not_a_flush_that_is_missing(
+    clocked, flush_s, rate
+):
+    heard = heard_times(60, rate)
+    heard = heard[(heard < START + 40) | (heard > START + 42)]
+    frames = frames_of(flushed(heard, flush_s), counter(heard) * clocked, bytes(7))
+    uptimes = take_all(frames).uptimes
+    assert all(vouches(uptimes, second) for second in [*np.arange(15, 39, 0.25), 55])
+    assert not any(vouches(uptimes, second) for second in np.arange(40.2, 41.6, 0.1))
+
+
 def test_a_quiet_receiver_is_listening_between_its_frames():
     heard = heard_times(600, rate=0.5)
     uptimes = take_all(frames_of(flushed(heard), counter(heard))).uptimes
@@ -95,6 +113,18 @@ def test_no_span_covers_a_chunk_that_readsb_dropped(rate, narrowed, clocked):
     assert np.sum(~sent) > 1000
     assert sum(vouches(uptimes, second) for second in heard[~sent] - START) == 0
     assert vouches(uptimes, 19) and vouches(uptimes, 45)
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+@pytest.mark.parametrize("from_s", [0, 20])
+@pytest.mark.parametrize(("every_s", "rate"), [(1, 2000), (2, 800), (2, 1500), (3, 600), (4, 400)])
+def test_nor_one_that_it_dropped_on_a_line_that_stalls_regularly(every_s, rate, from_s, clocked):
+    heard = heard_times(60, rate)
+    arrivals = through_readsb(heard, lambda at: 100_000 * (at < from_s or at % every_s == 0))
+    sent = np.isfinite(arrivals)
+    uptimes = take_all(frames_of(arrivals[sent], counter(heard[sent]) * clocked, bytes(7))).uptimes
+    assert np.sum(~sent) > 1000
+    assert sum(vouches(uptimes, second) for second in heard[~sent] - START) == 0
 
 
 @pytest.mark.parametrize(("rate", "kept"), [(40, 0.2), (600, 0.88)])

@@ -10,7 +10,7 @@ import numpy as np
 
 from skywatch.base.jit import Record, inner
 
-_APART_S = 0.02  # frames that come closer than this are of one batch
+APART_S = 0.02  # frames that come closer than this are of one batch
 _LONG_S = 0.6  # a shorter batch holds two messages of one aircraft too seldom to matter
 _SLOWER, _QUICKER = 1.2, 0.6  # so `usual_s` follows the lower quartile of the gaps
 _LEAST_FRAMES, _MEMORY = 1.5, 8.0
@@ -32,10 +32,10 @@ BATCH = np.dtype(
 def note_frame(batch: Record, time: float) -> int:
     """Returns its place in its batch, from 1."""
     gap_s = time - batch.ended
-    if gap_s > _APART_S or time - batch.began > _LONG_S:
+    if gap_s > APART_S or time - batch.began > _LONG_S:
         if batch.frames:
             usual_s = batch.usual_s or gap_s
-            batch.usual_s = max(min(gap_s, _SLOWER * usual_s), _QUICKER * usual_s, _APART_S)
+            batch.usual_s = max(min(gap_s, _SLOWER * usual_s), _QUICKER * usual_s, APART_S)
             batch.usual_frames += (batch.frames - batch.usual_frames) / _MEMORY
         batch.began, batch.gap_s, batch.frames = time, max(gap_s, 0.0), 0
     batch.ended, batch.frames = max(batch.ended, time), batch.frames + 1
@@ -47,6 +47,12 @@ def period_s(batch: Record) -> float:
     """Between the feed's long batches, or 0. A quiet feed's lone frames are not batches."""
     batched = batch.usual_s > _LONG_S and batch.usual_frames > _LEAST_FRAMES
     return float(batch.usual_s) if batched else 0.0
+
+
+@inner
+def frame_gap_s(batch: Record) -> float:
+    """The mean time between the hearings of the latest long batch, or 0."""
+    return float(min(batch.gap_s, period_s(batch)) / max(batch.frames, batch.usual_frames))
 
 
 @inner

@@ -232,7 +232,8 @@ def pick(
             if flags & HEARSAY:
                 spans.end_span(feed.pace)
             else:
-                spans.extend_span(feed.pace, frame.server_time, lag_s, flags & BACKLOG != 0)
+                is_backlog = flags & BACKLOG != 0
+                spans.extend_span(feed.pace, feed.batch, frame.server_time, lag_s, is_backlog)
         if note.unplaced:
             _copy(frame, lag_s, flags, unplaced[kept])
             if frame.length == 7:  # what follows it may be left from another frame

@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Record, inner
+from skywatch.core.intake import batches
 
 STEPS_PER_S: Final = 128.0
 """Lags and spans are whole steps of this size, which keeps them small when stored."""
@@ -27,6 +28,7 @@ PACE = np.dtype(
     [
         ("since", "f8"),  # 0 while there is no span
         ("through", "f8"),
+        ("extended_at", "f8"),  # server time of the frame that last extended it
         ("told_through", "f8"),
         ("told_at", "f8"),
         ("arrived", "f8"),  # server time of the last frame
@@ -78,22 +80,30 @@ def in_burst(pace: Record) -> bool:
 
 
 @inner
-def extend_span(pace: Record, time: float, lag_s: float, is_backlog: bool) -> None:
-    """A feeder whose buffer has been full drops frames, and the stream does not show where."""
-    heard = time - lag_s
-    if is_backlog or lag_s > max(_FULL_FRAMES * pace.gap_s, _LONGEST_FLUSH_S):
+def extend_span(pace: Record, batch: Record, time: float, lag_s: float, is_backlog: bool) -> None:
+    """A feeder whose buffer has been full drops frames, and the stream does not show where.
+
+    A long batch outlasts the memory of `pace.gap_s`, and may show only its first and last frames.
+    """
+    heard, gap_s = time - lag_s, max(pace.gap_s, batches.frame_gap_s(batch))
+    bridged_s = (batches.period_s(batch) + 1 / STEPS_PER_S) * (time == pace.extended_at)
+    if is_backlog or lag_s > max(_FULL_FRAMES * gap_s, _LONGEST_FLUSH_S):
         pace.whole_from = time + _THINNING_S
     if heard < pace.whole_from:
         end_span(pace)
-    elif pace.since == 0.0 or heard - pace.through > _break_s(pace):
+    elif pace.since == 0.0 or heard - pace.through > max(_break_s(pace), bridged_s):
         pace.since = pace.through = heard
-    pace.through = max(pace.through, heard)
+    pace.through, pace.extended_at = max(pace.through, heard), time
 
 
 @inner
 def mind_flow(pace: Record) -> None:
     """With no counter to show a queue, the frames that are missing from the flow may be in one."""
     elapsed_s = pace.arrived - pace.counted_at
+    if elapsed_s < batches.APART_S and not pace.usual_for_s:
+        if pace.uncounted > _FULL_FRAMES:
+            _note_full(pace)
+        pace.uncounted = 0  # a first batch was heard over a time that is unknown
     if elapsed_s < _UPTIME_EVERY_S:
         return
     was_full = pace.missing > _FULL_FRAMES
@@ -106,8 +116,13 @@ def mind_flow(pace: Record) -> None:
         pace.usual_per_s += (pace.uncounted - pace.usual_per_s * elapsed_s) / over_s
     pace.counted_at, pace.uncounted = pace.arrived, 0
     if was_full or pace.missing > _FULL_FRAMES:
-        pace.whole_from = pace.arrived + _THINNING_S
-        end_span(pace)
+        _note_full(pace)
+
+
+@inner
+def _note_full(pace: Record) -> None:
+    pace.whole_from = pace.arrived + _THINNING_S
+    end_span(pace)
 
 
 @inner

@@ -169,10 +169,7 @@ def test_busy_feeds_that_are_all_written_every_2_s_open_no_incident():
     assert not any(h.score(flushing(seed, 2)).alerts for seed in (1, 2, 3))
 
 
-UNVOUCHED = pytest.mark.xfail(reason="flushing-feeds-convict", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("flush_s", [0.5, pytest.param(2, marks=UNVOUCHED)])
+@pytest.mark.parametrize("flush_s", [0.5, 2, 3])
 def test_but_they_alert_most_spoofs_that_enter_200_km_out(flush_s):
     sky = flushing(1, flush_s)
     for number in range(20):

@@ -26,6 +26,8 @@ MOST_SILENT: Final = 72
 
 MOST_PLACES: Final = 33
 
+_PROMPT_S: Final = 1.5
+
 _COVERAGE_BYTES: Final = COVERAGE.itemsize
 
 LEVEL: Final = 0
@@ -188,10 +190,12 @@ def _listened(span: Span, radio: Record, tally: Tally) -> bool:
     """Nearly all of the tally will do, since slow feeds have not yet vouched for its very end.
 
     A feed that is behind, with no counter, may have a full buffer and be dropping frames unseen.
+    One whose newest copies are steadily prompt is only flushed seldom, and empties its buffer.
     """
+    queued = radio.behind_s and radio.delay_s + 2 * radio.delay_spread_s > _PROMPT_S
     since, through = span.since - radio.delay_s, span.through - radio.delay_s
     vouched_s = min(through, tally.end) - max(since, tally.start)
-    return vouched_s >= 0.7 * (tally.end - tally.start) and not radio.behind_s
+    return vouched_s >= 0.7 * (tally.end - tally.start) and not queued
 
 
 @inner
