@@ -172,6 +172,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [failed-backup-hides-damage](failed-backup-hides-damage.md): A failed `backup` made a damaged folder look whole
 - [failed-disk-crashes-serve](failed-disk-crashes-serve.md): A machine that was healed for its failed disk ended its own `serve`
 - [failed-disk-never-healed](failed-disk-never-healed.md): A machine with a failed disk was never healed
+- [failover-cuts-report-flights](failover-cuts-report-flights.md): A dispatcher that died as an attack ended left its report's flights cut short
 - [faint-aircraft-dates-end](faint-aircraft-dates-end.md): A faint aircraft's next position dated the end of a jam
 - [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
 - [far-bad-fix-convicts](far-bad-fix-convicts.md): One bad fix, far out, opened an incident if it waited in a backlog

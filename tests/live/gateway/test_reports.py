@@ -18,7 +18,7 @@ from skywatch.formats.reports import Account, Flight, Footprint, Passes, Place, 
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.reports.report import make_report
 from skywatch.live.gateway.reports.source import locate
-from tests.live.delivery.outcomes import EAST, WEST, with_fix, without_fix
+from tests.live.delivery.outcomes import EAST, WEST, change, with_fix, without_fix
 from tests.live.delivery.test_area_events import ring
 from tests.live.gateway.rig import WAIT_S, Stream, until
 from tests.live.gateway.test_coverage import area_at
@@ -53,25 +53,47 @@ def jam_and_track(rig, count=20):
     return rig.create_task(send(time.time()))
 
 
+async def report_when(api, name, is_ready):
+    async with asyncio.timeout(WAIT_S):
+        while not is_ready(report := await api.ask("get", REPORT, incident=name)):
+            await asyncio.sleep(0.5)
+    return report
+
+
+async def test_a_successor_accounts_for_what_a_dead_dispatcher_had_only_read(rig, monkeypatch):
+    monkeypatch.setattr("skywatch.live.delivery.flights._QUIET_S", 600)  # so none is over yet
+    api = await Api.of(await rig.gateway())
+    stream, jamming = await Stream.open(api.gateway, "notices"), jam_and_track(rig)
+    name = (await stream.next("area_event")).data["area_event"]
+    await report_when(api, name, lambda report: report["source"])
+    late = time.time()
+    jamming.cancel()
+    rows = without_fix(20, late - 5, late + 1)
+    await rig.shards[1].say(no_fix=rows, tracks=tracked(rows, 0.1))
+    alerts = await Stream.open(api.gateway, "alerts", 0)
+    await rig.shards[1].say(changes=[change(0xABCDEF, "opened", WEST)])
+    await alerts.next("alert")  # so the saved position is past the jam
+    rig.dispatcher.cancel()
+    await rig.start_dispatcher("b")
+
+    def has_ends(report):
+        return all(flight["last"]["time"] > late for flight in report["flights"])
+
+    assert len((await report_when(api, name, has_ends))["flights"]) == 20
+
+
 async def test_a_report_has_each_flights_ends_through_a_change_of_dispatcher(rig):
     api = await Api.of(await rig.gateway())
     stream, jamming = await Stream.open(api.gateway, "notices"), jam_and_track(rig)
     name = (await stream.next("area_event")).data["area_event"]
-
-    async def report_when(is_ready):
-        async with asyncio.timeout(WAIT_S):
-            while not is_ready(report := await api.ask("get", REPORT, incident=name)):
-                await asyncio.sleep(0.5)
-        return report
-
-    await report_when(lambda report: report["source"])
+    await report_when(api, name, lambda report: report["source"])
     rig.dispatcher.cancel()
     await rig.start_dispatcher("b")
     await asyncio.sleep(2)
     late = time.time()
     await asyncio.sleep(2)
     jamming.cancel()
-    report = await report_when(lambda report: report["flights"][0]["last"]["time"] > late)
+    report = await report_when(api, name, lambda it: it["flights"][0]["last"]["time"] > late)
     assert (len(report["flights"]), report["highest_ft"]) == (20, 30_000)
     event = await api.ask("get", "/v1/area-events/{area_event}", incident=name)
     assert event["no_fix_aircraft"] == [flight["aircraft"] for flight in report["flights"]]

@@ -1,7 +1,7 @@
 """Follows each jammed or spoofed aircraft, and gives accounts of those in area events.
 
-None of this is part of the dispatcher's state. A successor begins afresh, and readers add its
-accounts to the earlier ones.
+None of this is part of the dispatcher's state. A successor reads again what may be unsaved,
+and readers add its accounts to the earlier ones.
 """
 
 import math
@@ -22,6 +22,7 @@ from skywatch.formats.reports import Account, Flight, Footprint, Place
 from skywatch.formats.routes import Routes
 from skywatch.live.delivery.area_events import AreaEvents
 from skywatch.live.delivery.areas import REACH_KM
+from skywatch.live.delivery.dispatch import Incident
 from skywatch.live.delivery.fixes import Fixes
 from skywatch.live.delivery.jamming import beyond_km
 from skywatch.live.delivery.stories import length, points
@@ -30,6 +31,7 @@ SAVE_EVERY_S: Final = 60.0
 """While a flight goes on. It is also saved when it joins an event, is first placed, and ends."""
 
 _QUIET_S = 5.0
+UNSAVED_S: Final = SAVE_EVERY_S + 2 * _QUIET_S  # the oldest news that no account may have yet
 _FORGET_S = 150.0  # longer than lies between an incident's alerts
 _FRESH_S, _VAGUEST_KM = 60.0, 100.0  # of a place that still says where its aircraft is
 _FEWEST, _GROWTH = 3, 1.15  # an event's footprint is saved anew when it has this many times more
@@ -46,9 +48,11 @@ class _Followed:
 
 
 class Flights:
-    def __init__(self) -> None:
+    def __init__(self, inherited: Iterable[Incident] = ()) -> None:
         self._followed: dict[int, _Followed] = {}
         self._struck: dict[str, int] = {}  # by event: how many its footprint has
+        for incident in inherited:
+            self._take_alert(incident.latest, incident.operators)
 
     def take(self, outcome: Outcome, routes: Routes | None) -> None:
         followed, listings, verdicts = self._followed, outcome.no_fix, outcome.verdicts
@@ -77,10 +81,7 @@ class Flights:
 
     def take_alerts(self, deliveries: Iterable[Delivery]) -> None:
         for delivery in deliveries:
-            alert = delivery.alert
-            each = self._add(alerted(alert), (alert.heard_lat, alert.heard_lon))
-            each.flight.operators = each.flight.operators.union(delivery.seqs)
-            each.event = alert.area_event or each.event
+            self._take_alert(delivery.alert, delivery.seqs)
 
     def places(self, now: float) -> dict[int, Place]:
         """Of the aircraft that are affected now, as far as they are known."""
@@ -118,6 +119,11 @@ class Flights:
                 footprint = _footprint(places, fixes.with_fix([*affected]))
                 accounts.setdefault(name, Account(name)).footprint = footprint
         return [*accounts.values()]
+
+    def _take_alert(self, alert: Alert, operators: Iterable[str]) -> None:
+        each = self._add(alerted(alert), (alert.heard_lat, alert.heard_lon))
+        each.flight.operators = each.flight.operators.union(operators)
+        each.event = alert.area_event or each.event
 
     def _add(self, flight: Flight, heard: tuple[float, float]) -> _Followed:
         each = self._followed.setdefault(int(flight.aircraft, 16), _Followed(flight, heard))

@@ -6,21 +6,24 @@ import contextlib
 from msgspec.structs import replace
 from prometheus_client import Counter
 
+from skywatch.base.errors import FormatError
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.node import Node
+from skywatch.core.intake.records import TICK_S
 from skywatch.formats import coverage
 from skywatch.formats.alerts import Delivery, Jam, Notice
 from skywatch.formats.reports import Account
 from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.live.delivery import heartbeat
 from skywatch.live.delivery.excerpts import DELAYED_S, Excerpt, Query
-from skywatch.live.delivery.flights import Flights
+from skywatch.live.delivery.fixes import Fixes
+from skywatch.live.delivery.flights import UNSAVED_S, Flights
 from skywatch.live.delivery.jamming import JamWatch
 from skywatch.live.delivery.passes import PassCounter
 from skywatch.live.delivery.region_cells import RegionCells
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.steps import CHECKPOINT_STEPS, recover
-from skywatch.storage.log import Log, Writer
+from skywatch.storage.log import Log, Trimmed, Writer
 
 POSITION_STEP_S = 15.0
 """With no alert to save, a position that has moved is saved this often. So a successor rereads at
@@ -44,7 +47,7 @@ class Tenure:
         self._jams: list[Jam] = []
         self._gaps: list[coverage.GapNotice] = []
         self._accounts: list[Account] = []
-        self._watch, self._flights = JamWatch(), Flights()
+        self._watch = JamWatch()
         self._reached = [0.0]  # by shard, the time of the last tick taken
         self._judged = [0.0]  # and how far its input had got by then
         self._moved = False  # whether the position differs from the saved one
@@ -62,12 +65,38 @@ class Tenure:
         start = Position(0, [0] * self._node.layout.shard_counts[0])
         self._position = step.position if step else start
         self._passes = PassCounter(step.time + POSITION_STEP_S if step else 0.0)
+        going_on = self._state.areas.going_on
+        members = [each for each in self._state.incidents() if going_on(each.latest.area_event)]
+        self._flights = Flights(members)
         async with asyncio.TaskGroup() as group:
+            if step and any(map(going_on, self._state.areas.events)):
+                for shard, last in enumerate(step.position.numbers):
+                    reader = self._reader(shard)
+                    group.create_task(self._recall(Flights(members), reader, last, step.time))
             group.create_task(self._read())
             group.create_task(self._keep_accounts())
             group.create_task(self._passes.save(self._node.store))
             group.create_task(self._watch_coverage())
             await self._save(writer, step.time if step else 0.0)
+
+    async def _recall(self, flights: Flights, reader: ShardReader, last: int, time: float) -> None:
+        """Account for what the predecessor had read, up to that tick, and not yet accounted for."""
+        after = max(last - round(UNSAVED_S / TICK_S), 0)
+        while after < last:
+            try:
+                excerpt = await reader.read(Query(after, incidents=True))
+            except Trimmed as trimmed:
+                excerpt = Excerpt(trimmed.first - 1)
+            except FormatError:  # no alert needs these ticks
+                break
+            for part in excerpt.parts:
+                flights.take(part.outcome, part.routes)
+            after = excerpt.last
+        self._accounts += flights.review(self._state.areas, Fixes(), time)
+
+    def _reader(self, shard: int) -> ShardReader:
+        log = shard_log(self._position.generation, shard)
+        return ShardReader(self._node.store, log, self._node.machine)
 
     async def _keep_accounts(self) -> None:
         while True:
@@ -101,8 +130,7 @@ class Tenure:
 
     async def _read_to_seal(self, shard: int) -> int:
         """Returns the next generation's number of shards."""
-        node, position = self._node, self._position
-        reader = ShardReader(node.store, shard_log(position.generation, shard), node.machine)
+        reader, position = self._reader(shard), self._position
         while True:
             excerpt = await reader.read(Query(position.numbers[shard], incidents=True))
             while len(self._unsaved) >= MAX_UNSAVED:
