@@ -441,6 +441,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [slow-second-connection-quarantines](slow-second-connection-quarantines.md): A connection that stayed 12 s behind was taken for a second station
 - [slow-store-never-takes](slow-store-never-takes.md): A slow store could never take a large file
 - [slow-twin-backdates](slow-twin-backdates.md): A slow second connection with no counter backdated its receiver's prompt copies
+- [slow-twin-of-backlog-doubled](slow-twin-of-backlog-doubled.md): A slower path's copies of a paused node's backlog were exported twice
 - [slow-upgrade-judges-twice](slow-upgrade-judges-twice.md): An upgrade that took over ten minutes gave the last messages a second verdict
 - [slow-uplink-misdates-spool](slow-uplink-misdates-spool.md): A spool that drained over a slow uplink was misdated
 - [small-spoof-cleared-and-reopened](small-spoof-cleared-and-reopened.md): A steady 720 m spoof was cleared, and opened again

@@ -1,6 +1,6 @@
 # `export` doubled or dropped receptions of a sparse feed with no counter
 
-Open for a few repeats around a change of connection, which can be doubled or dropped. The plans of the first table drop none. Doubling on a connection that has only just opened is a tested limit, where 9566138 doubled fewer.
+Open for a quiet feed, and for a stream that runs in a circle: around a change of connection, their repeats can be doubled or dropped. Doubling on a connection that has only just opened is a tested limit.
 The tests of [stamps](../stream-stamps.md) had been given sixteen other aircraft, and a review ran them again without: 1 reception gave 2 rows, 5 gave 10, and 41 gave 40.
 
 **Cause.** Export knew a connection's life only from its rows. With few rows, a slower connection looks just like a redial.
@@ -74,9 +74,8 @@ Three aircraft in four repeat their bytes, and half the plans have constant leve
 These plans found the last two changes, so they are not fresh. Merging a million rows, with every counterless connection new, went from 0.18 to 0.22 s.
 
 **Open.** Most plans that still drop have a feeder leave a slow path. We infer that its old connection's last rows arrived with the new one's first, and a repeat passed for their overlap. One row of real overlap reads the same, and we have no rule
-that keeps the one without doubling the other. The doubled rows are not all traced. Those of a connection's first 2.5 s, with nothing after them to go by, are a tested limit. Untried: lining up whole streams, for which `export` would have to
-be split by receiver, and not by aircraft. No paused node is needed: a plain redial from a path that is 2 s slower drops 11 of 5,080 receptions, or 29 at constant levels.
-At 2335af33 it dropped 20 and 47. test_stamps.py has an expected failure for the drops, and one for the doubling.
+that keeps the one without doubling the other. The doubled rows are not all traced. Those of a connection's first 2.5 s, with nothing after them to go by, are a tested limit. No paused node is needed: a plain redial from a path that is 2 s slower drops 11 of 5,080 receptions, or 29 at constant levels.
+At 2335af33 it dropped 20 and 47.
 
 **Handing over.** Most of those drops had a plainer cause. Two rows that are the only ones of their bytes were joined even if their stamps differed, since a repeat would have come twice on one connection.
 That does not hold if one came before the second connection opened, and the other after the first had closed. Such rows now need stamps that agree.
@@ -100,3 +99,10 @@ Tests: `test_a_sparse_feed_loses_nothing_and_is_doubled_only_by_dialling_a_pause
 `test_export_tells_a_copy_from_a_repeat_by_the_connections_ages` in tests/live/ingest/test_cutter.py. The limit's two worlds are in test_recording.py: `test_a_connections_only_row_is_kept_if_it_opened_after_its_twin_came`, and `test_a_connection_has_no_twins_on_one_that_ended_before_it_began`.
 
 The table on handing over is from before [a further mend](two-redials-exported-twice.md).
+
+**Whole streams.** An independent test on a cluster found those rules' price: feeders that redialled with 1 s of overlap on equal paths had 1,025 rows doubled, where 63459941 had none.
+With both machines paused for 9 s, and each line lacking a tenth of its frames, 214 of 7,068 were. [One alignment of whole streams](../lining-up-streams.md) has replaced all the rules above.
+In random plans it drops under half as many, and doubles a seventeenth. On a cluster, with overlaps of 1 to 2 s and two paused nodes, each of 11,124 receptions was exported once. The tests are in tests/history/archive/test_lining_up.py.
+
+**Still open.** A lone frozen aircraft's repeat that arrives with the old connection's last row, at the same level, is dropped. So are laps of a stream that fits itself a lap later.
+A quiet feed's short overlap is doubled if nothing proves it, and so are repeats on lines that leave frames out, in an export of only some aircraft. test_lining_up.py has an expected failure for the drops, and test_stamps.py one for the doubling.

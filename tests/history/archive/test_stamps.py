@@ -115,7 +115,6 @@ def test_a_sparse_feed_that_dials_a_paused_node_is_not_doubled():
     assert errors(PLANS["the second is to a paused node"], 1, 0.5, 0, seldom_heard, -30)[1] == 0
 
 
-@pytest.mark.xfail(reason="sparse-streams-misexported", strict=True, raises=AssertionError)
 def test_a_feed_that_redials_onto_a_faster_path_loses_nothing():
     assert errors([(0, 20, 2, 0), (20, 99, 0, 0)], 2, 0.5)[0] == 0
 

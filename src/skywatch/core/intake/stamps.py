@@ -18,7 +18,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base import edition
-from skywatch.base.jit import Array, inner, kernel
+from skywatch.base.jit import Array, Record, inner, jit, kernel
 from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import CLOCKED
 
@@ -54,19 +54,24 @@ def _stamp(receptions: Array, feeds: Array, frozen: float, is_exact: bool) -> No
             else:
                 age = np.searchsorted(_AGES_S[1:], age_s, side="right")
                 reception.stamp = age * _AGE_STEP + feed.stamp
-        frame = hash_of(reception.head, np.int64(reception.body).item())
-        mixed = hash_of(0, (frame >> 32) + reception.signal) >> 34
-        top = min(_top_bit(feed.stamp) << _BITS, WHOLE)
-        feed.stamp = top | ((feed.stamp << _BITS) + mixed) & (top - 1)
+        feed.stamp = _next(np.int64(feed.stamp).item(), reception)
 
 
-def of_streams(receptions: Array, streams: Array) -> Array:
-    """Their stamps, with no ages, had each stream come on a connection of its own."""
-    receptions = receptions.copy()
-    names, receptions["receiver"] = np.unique(streams, return_inverse=True)
-    feeds = np.array([(FIRST, np.inf)] * len(names), [("stamp", "u4"), ("opened", "f8")])
-    stamp(receptions, feeds, -np.inf)
-    return split(receptions["stamp"])[1]
+@jit
+def after(receptions: Array, hashes: Array) -> Array:
+    """The stamp of the position that followed each, given its own. Neither has an age."""
+    found = hashes.astype(np.int64)
+    for place, reception in enumerate(receptions):
+        found[place] = _next(found[place], reception)
+    return found
+
+
+@inner
+def _next(stamp: int, reception: Record) -> int:
+    frame = hash_of(reception.head, np.int64(reception.body).item())
+    mixed = hash_of(0, (frame >> 32) + reception.signal) >> 34
+    top = min(_top_bit(stamp) << _BITS, WHOLE)
+    return top | ((stamp << _BITS) + mixed) & (top - 1)
 
 
 def split(recorded: Array) -> tuple[Array, Array]:

@@ -16,6 +16,7 @@ from skywatch.formats.receptions import decode_header, first_id_of
 from skywatch.history.archive import heard
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.heard import Heard
+from skywatch.history.archive.lining_up import SAME_WITHIN_S
 from skywatch.history.archive.opening import Query
 from skywatch.history.archive.past import History, Past
 from skywatch.history.archive.recording import Recording
@@ -23,7 +24,6 @@ from skywatch.history.archive.selection import ALWAYS, EVERYTHING, Period, Selec
 from skywatch.history.archive.tables.frames import Aircraft, heads_of
 from skywatch.history.archive.tables.parts import decode_part, decode_verdicts
 from skywatch.history.archive.trimming import shards_of
-from skywatch.history.archive.twins import SAME_WITHIN_S
 from skywatch.storage.log import Store
 
 _GAP_S: Final = 10.0  # between two verdicts in an area, over which the aircraft is taken to stay

@@ -1,8 +1,9 @@
 """Turns the rows of the reception logs into a recording: each reception once, by server time.
 
 A receiver with two connections has each reception recorded twice, perhaps hours apart. So the rows
-are spread over temporary files by aircraft, merged there, and spread again by time. Memory does not
-grow with the archive.
+are spread over temporary files by aircraft, merged there, and spread again by time. Those with no
+counter are merged by receiver, to be lined up as whole streams. Memory does not grow with the
+archive.
 """
 
 import math
@@ -25,7 +26,7 @@ from skywatch.core.model.sites import first_rows
 from skywatch.history.archive.heard import NAMED, Heard
 from skywatch.history.archive.selection import EVERYTHING, Selection
 from skywatch.history.archive.tables.contents import sent
-from skywatch.history.archive.twins import once
+from skywatch.history.archive.twins import are_named, once
 
 PIECE_ROWS: Final = 1_000_000
 _MOST_PIECES: Final = 1 << 16
@@ -48,6 +49,9 @@ class Recording:
         self._pieces = min(max(math.ceil(rows / PIECE_ROWS), 1), _MOST_PIECES)
         self._receptions = _Spread(folder / "receptions", RECEPTION, self._by_aircraft)
         self._named = _Spread(folder / "named", NAMED, self._by_aircraft)
+        self._counterless = _Spread(folder / "counterless", RECEPTION, self._by_receiver)
+        self._named_counterless = _Spread(folder / "named-rows", RECEPTION, self._by_receiver)
+        self._counts = np.zeros(len(ids), np.int64)  # of each receiver's rows with no counter
         self._timed = _Spread(folder / "merged", RECEPTION, self._by_time)
         self._edges = np.zeros(0)  # of its pieces
         self._times = [np.zeros(1)]  # a sample, which is never empty
@@ -59,6 +63,7 @@ class Recording:
             receptions = receptions.copy()
             receptions["receiver"] = self._first_rows[receptions["receiver"]]
         self._receptions.add(receptions)
+        np.add.at(self._counts, receptions["receiver"][receptions["clock"] == 0], 1)
         self._named.add(heard.named)
         self._times.append(receptions["server_time"][:: max(PIECE_ROWS // 100, 1)].copy())
 
@@ -68,18 +73,38 @@ class Recording:
         self._edges = times[np.arange(1, self._pieces) * len(times) // self._pieces]
         self._receptions.flush()
         self._named.flush()
-        for merged in self._each(self._merged):
+        for merged, counterless, named in _each(self._merged_by_counters, self._pieces):
+            self._timed.add(merged)
+            self._counterless.add(counterless)
+            self._named_counterless.add(named)
+        self._counterless.flush()
+        self._named_counterless.flush()
+        for merged in _each(self._merged_by_streams, math.ceil(self._counts.sum() / PIECE_ROWS)):
             self._timed.add(merged)
         self._timed.flush()
-        yield from self._each(lambda piece: _as_frames(self._timed.take(piece)))
+        yield from _each(lambda piece: _as_frames(self._timed.take(piece)), self._pieces)
 
     def close(self) -> None:
         """After this, nothing more is written to the folder."""
-        for spread in (self._receptions, self._named, self._timed):
+        by_receiver = self._counterless, self._named_counterless
+        for spread in (self._receptions, self._named, *by_receiver, self._timed):
             spread.close()
 
-    def _merged(self, piece: int) -> Array:
-        merged = once(self._receptions.take(piece), self._named.take(piece)["id"])
+    def _merged_by_counters(self, piece: int) -> tuple[Array, Array, Array]:
+        """Also the rows that have none, and those of them that verdicts name."""
+        rows, named = self._receptions.take(piece), self._named.take(piece)["id"]
+        others = rows.compress(rows["clock"] == 0)
+        if not len(others):
+            return self._merged(rows, named), others, others
+        merged = self._merged(rows.compress(rows["clock"] != 0), named)
+        return merged, others, others.compress(are_named(others, named))
+
+    def _merged_by_streams(self, piece: int) -> Array:
+        named = self._named_counterless.take(piece)["id"]
+        return self._merged(self._counterless.take(piece), named)
+
+    def _merged(self, rows: Array, named: Array) -> Array:
+        merged = once(rows, named)
         if self._selection == EVERYTHING:
             return merged
         merged = merged.compress(self._selection.period.has(sent(merged)))
@@ -88,17 +113,24 @@ class Recording:
     def _by_aircraft(self, records: Array) -> Array:
         return shard_of(records["head"], self._pieces)
 
+    def _by_receiver(self, records: Array) -> Array:
+        """One that has too many rows for a piece is shared out by aircraft."""
+        firsts = (np.cumsum(self._counts) - self._counts) // PIECE_ROWS
+        shares = np.maximum(self._counts // PIECE_ROWS, 1)[records["receiver"]]
+        return np.asarray(firsts[records["receiver"]] + self._by_aircraft(records) % shares)
+
     def _by_time(self, records: Array) -> Array:
         return np.searchsorted(self._edges, records["server_time"], "right")
 
-    def _each(self, work: Callable[[int], _T]) -> Iterator[_T]:
-        with ThreadPoolExecutor(_THREADS) as threads:
-            ahead = deque[Future[_T]]()
-            for piece in range(self._pieces):
-                ahead.append(threads.submit(work, piece))
-                if len(ahead) > _THREADS:
-                    yield ahead.popleft().result()
-            yield from (future.result() for future in ahead)
+
+def _each(work: Callable[[int], _T], pieces: int) -> Iterator[_T]:
+    with ThreadPoolExecutor(_THREADS) as threads:
+        ahead = deque[Future[_T]]()
+        for piece in range(pieces):
+            ahead.append(threads.submit(work, piece))
+            if len(ahead) > _THREADS:
+                yield ahead.popleft().result()
+        yield from (future.result() for future in ahead)
 
 
 class _Spread:

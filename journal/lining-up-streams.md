@@ -1,0 +1,47 @@
+# Lining up whole streams in `export`
+
+## The problem
+
+With no counter, `export` compared the copies of one frame's bytes at a time, by their [stamps](stream-stamps.md). Each new way of changing connections had needed another rule, and the last two
+[traded drops for doubles](bugs/sparse-streams-misexported.md). One frame that a line leaves out also spoils the next 13 stamps, so a line that lacked a tenth had most of its repeats doubled.
+
+## The design
+
+Rows with no counter are now merged by receiver. Ids go by shard, but each row gives the stamp of the next, so stamps restore a connection's exact order. We had believed that order to be lost.
+Two streams are then aligned by a beam search, with one score: rare pairs count for a line-up, and rows that a connection must have left out count against it.
+So a repeat at a redial no longer passes for a copy, since the rows around it do not pair.
+
+A selection of aircraft has no whole streams, nor has a receiver with two million rows or more. They go through the same search, an aircraft at a time.
+
+## What it gains
+
+Each of 700 fresh seeds drew a receiver's sky: 1 to 20 aircraft that fly, freeze, wobble or loop, of which 5% to all is heard, with writes every 0.01 to 1 s. A third have constant levels.
+Each sky went through 20 plans of connections. Cells are dropped / doubled, of about 280,000 receptions a plan.
+
+| plan | 52931e26 | whole streams |
+| --- | --- | --- |
+| two connections, up to 20 s apart | 0 / 1,510 | **50** / 192 |
+| a redial from a path up to 2.4 s slower | 41 / 0 | 9 / 0 |
+| from one 3 to 12 s slower | 2,213 / 0 | 851 / 0 |
+| equal paths overlap by 1 s | 17 / 982 | 0 / 93 |
+| two redial in turn | 29 / 5,304 | 0 / 437 |
+| a move to a paused node | 215 / 3,648 | 49 / 182 |
+| a move from one | 131 / 1,546 | **167** / 464 |
+| both paused | 0 / 1,528 | 0 / 0 |
+| both paused, and each lacks a tenth | 182 / 150,349 | 77 / 747 |
+| all 20 plans: 5.6 million | 3,474 / 444,198 | 1,566 / 25,370 |
+| those whose levels vary: 3.8 million | 393 / 302,055 | 129 / 5,728 |
+| a quarter of the aircraft at a time, on 200 seeds | 834 / 139,880 | 783 / 122,655 |
+
+Of the 14,000 runs, 95 drop more than before and 174 double more. The worst are skies in which every aircraft is frozen or loops and nearly every frame is heard, nearly all at a constant level. Such a stream fits itself a lap later.
+
+## Cost
+
+Merging a million rows of counterless pairs took 3.5 s on one core, from about 2. They also pass through temporary files once more. A first export that needs the search compiles it for about 20 s.
+
+## What failed
+
+- **Using it for unstamped rows too.** Their order within a sweep is unknown. A move from a paused node dropped 3,949 where it had dropped 683. They keep their line-up, and 2,000 runs gave the same counts as before.
+- **Aligning several aircraft of an incomplete stream together,** and pairing what was left within each sweep. Drops doubled, from 756 to 1,469.
+- **A small reward for every pair while both connections exist.** Streams that run in circles then took the longest line-up, and a first version dropped twice as many as the old code. A tie now goes to the shorter.
+- **Pairing any bytes that each stream has once.** On lines that leave frames out, a wobbling aircraft lost up to 4 of 1,200.

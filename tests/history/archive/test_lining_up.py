@@ -1,0 +1,99 @@
+"""Whole streams with no counter are lined up, though they lack frames and ids go by shard."""
+
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+
+from skywatch.core.intake.records import BACKLOG
+from skywatch.history.archive import recording
+from skywatch.history.archive.heard import NAMED, Heard
+from skywatch.history.archive.twins import once
+from tests.history.archive.test_stamps import heard, stamped
+
+UNNAMED = np.zeros(0, np.int64)
+
+
+class Line(NamedTuple):
+    since: float = 0
+    until: float = 99
+    slower_s: float = 0
+    lacking: float = 0  # the share of frames that it leaves out
+    paused: tuple = (0, 0)
+    gap: tuple = (0, 0)
+    number: int = 0  # of the connection, if not its place in the plan
+
+
+def recorded(rows, lines, seed=0):
+    """The rows of the logs, and which reception each is."""
+    random, parts, truth = np.random.default_rng(seed), [], []
+    for number, line in enumerate(lines, 1):
+        times = rows["server_time"]
+        carried = (times >= line.since) & (times < line.until) & (np.digitize(times, line.gap) != 1)
+        carried &= random.random(len(rows)) >= line.lacking
+        part, times = rows[carried], times[carried] + line.slower_s
+        held = np.digitize(times, line.paused) == 1
+        part["server_time"] = np.where(held, line.paused[1], np.ceil(10 * times) / 10)
+        part["connection"], part["flags"] = line.number or number, BACKLOG * held
+        parts.append(stamped(part, line.since))
+        truth.append(np.flatnonzero(carried))
+    logged = np.concatenate(parts)
+    order = np.lexsort((logged["head"] % 3, logged["server_time"]))
+    logged = logged[order]
+    logged["id"] = range(len(logged))
+    return logged, np.concatenate(truth)[order]
+
+
+def errors(lines, aircraft, level_db, seed):
+    """How many receptions are dropped, and how many rows are spare."""
+    rows, truth = recorded(heard(np.random.default_rng(seed), 0, aircraft, level_db), lines, seed)
+    kept = truth[once(rows, UNNAMED)["id"]]
+    return len(set(truth) - set(kept)), len(kept) - len(set(kept))
+
+
+BOTH_PAUSED = [Line(lacking=0.1, paused=(20, 29))] * 2
+PLANS = {
+    "both are paused, and lack a tenth": BOTH_PAUSED,
+    "one is reduced": [Line(), Line(slower_s=0.3, lacking=0.2)],
+    "equal paths overlap by 1 s": [Line(0, 21), Line(20, slower_s=0.04)],
+    "a slower path overlaps by 1 s": [Line(0, 21, 1), Line(20)],
+    "a redial from a path that is 8 s slower": [Line(0, 20, 8), Line(20)],
+    "the faster one is paused": [Line(paused=(22, 30)), Line(slower_s=5)],
+    "each has a gap": [Line(gap=(20, 25)), Line(gap=(25, 30))],
+    "a number is used again": [Line(0, 20), Line(18, 42), Line(40, number=1)],
+}
+
+
+@pytest.mark.parametrize("level_db", [0.5, 0.0])
+@pytest.mark.parametrize("name", PLANS)
+def test_none_is_dropped_and_only_lines_that_leave_frames_out_have_a_spare_row(name, level_db):
+    dropped, spare = np.max([errors(PLANS[name], 20, level_db, seed) for seed in range(20)], axis=0)
+    assert dropped == 0
+    assert spare <= 2 * any(line.lacking for line in PLANS[name])  # of 1,200
+
+
+@pytest.mark.xfail(reason="sparse-streams-misexported", strict=True, raises=AssertionError)
+def test_a_lone_frozen_aircraft_loses_nothing_in_a_redial_onto_a_faster_path():
+    assert not any(errors([Line(0, 20, 2), Line(20)], 1, 0.0, seed)[0] for seed in range(200))
+
+
+def test_a_large_export_keeps_a_receivers_streams_whole_and_the_named_ids(tmp_path, monkeypatch):
+    monkeypatch.setattr(recording, "PIECE_ROWS", 2500)
+    rows, truth = recorded(heard(np.random.default_rng(0), 0, 20, 0.5), BOTH_PAUSED)
+    everyone = np.tile(rows, 6)
+    everyone["id"] = range(len(everyone))
+    everyone["receiver"] = everyone["id"] // len(rows)
+    named = everyone[everyone["connection"] == 2][["id", "head"]].astype(NAMED)
+    made = recording.Recording(tmp_path, len(everyone), "abcdef")
+    made.add(Heard(everyone, named))
+    ids = np.concatenate([*made.frames()])["id"]
+    assert sorted(truth[ids % len(rows)]) == sorted(6 * [*set(truth)])
+    assert set(named["id"]) <= set(ids)
+
+
+def test_a_receiver_with_too_many_rows_for_one_piece_is_exported_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(recording, "PIECE_ROWS", 500)
+    rows, truth = recorded(heard(np.random.default_rng(0), 0, 20, 0.5), [Line(), Line(0, 99, 2)])
+    made = recording.Recording(tmp_path, len(rows), "a")
+    made.add(Heard(rows))
+    assert sorted(truth[np.concatenate([*made.frames()])["id"]]) == sorted(set(truth))
