@@ -8,4 +8,5 @@ Found by an independent check of promises. Plain feeders dial again, and 0.6 s l
 
 **A fault of that cure.** `leaps` still counted no such copy as sound, so one long lag backdated a message that five prompt receivers heard. They now count.
 
-Test: the world of sick clocks and restarts in tests/core/engine/test_promises.py showed that fault. The first has no test without a cluster.
+**Tests.** tests/core/engine/test_outage_end.py stages the scene. With the fix taken out, all four cases fail: a backlog 1 s after the redial gives 2 or 3 `seq`s against a counter, and one 0.6 s after it gives 49 or 72 late verdicts in 25,000.
+With the fix they have none and 2. The fix's parts were taken out together, so the test may not need each. The world of sick clocks and restarts in test_promises.py showed the fault of the cure.
