@@ -35,7 +35,24 @@ any number of interrupted writes and an old disk. It has since been made on four
 | of 24,000, where such a replica does not stand | 76 | 17 |
 | the same, with no old disk | 29 | 2 |
 
-None lost a write. In most of those that are left, the lane's leader is the old disk, and the furthest log is that of a replica that may not stand.
+None lost a write.
+
+**The furthest member's word is enough, within a term.** In 9 of those 17, one of the three other logs still named the members of an earlier move, so the added replica was not passed over.
+But take a log that names three members, and is the furthest of theirs. If it ends in the same term as the added replica's, that term's leader could commit nothing after it without two of the three.
+One of those two is no old copy, and would then be further. So the added replica is now passed over in that case too.
+
+| modelled runs that wait for good | before | after |
+| --- | --- | --- |
+| those 24,000 | 17 | 8 |
+| 60,000 on fresh seeds | 41 | 26 |
+| 40,000 on fresh seeds, with up to two servers late | 14 | 11 |
+| 20,000 on fresh seeds, where any replica may stand | 9 | 9 |
+
+None lost a write. In 2.5 million states of longer histories, with any one disk old, the furthest log was passed over 2,072 times, and the log taken in its place always had all that was acknowledged.
+This case was not made on real servers.
+
+In six of the eight that are left, the lane's leader is the old disk, and only the added replica has its last term. We did not pass over that one. By the reports, that leader may have dropped another member and then committed with the added replica alone.
+In the other two, and eight of the last row's nine, the lane takes writes. Only the old disk waits, behind a replica that moved away, which the model keeps for as long as the lane has four members.
 
 **The way out works with lanes withheld.** Three real servers came back each ahead in one lane, and one died while another still had lanes withheld. That one waited until it was given `--trust-disk`.
 Every lane then took writes, and nothing was missing, in three runs of three. In a first try the server died while it held the only whole copy of a lane, and that lane waited for it in spite of the option.
@@ -47,4 +64,5 @@ If the two dead are a lane's majority, no removal ends, since its last writes ma
 **Tests.** `test_the_wait_for_a_dead_peer_saves_writes_that_the_other_two_cannot_know_of` builds both worlds. Their reports are equal, the gate waits and names the peer, and going on loses a write in one.
 `test_a_server_that_restarts_while_another_is_down_needs_no_administrator` in
 tests/storage/log/test_admission.py, and `test_every_server_gets_in_though_the_furthest_replica_may_not_stand` in test_admission_moving.py, are expected to fail.
+`test_an_addition_that_the_furthest_member_lacks_is_not_waited_for` has the rule within a term, and its bound.
 test_withholding.py has the way out, and voting alone. `test_all_get_in_though_only_the_added_replica_knows_of_a_move` in test_moving.py has the real servers.

@@ -128,9 +128,10 @@ def test_every_server_gets_in_after_a_crash_at_any_step_of_a_move():
     assert [seed for seed in SEEDS if not crash_and_restart(seed, is_rough=False)] == []
 
 
-def test_nothing_is_lost_to_an_old_disk():
+@pytest.mark.parametrize("is_eager", [True, False])
+def test_nothing_is_lost_to_an_old_disk(is_eager):
     for seed in SEEDS:
-        crash_and_restart(seed, is_rough=True)
+        crash_and_restart(seed, is_rough=True, is_eager=is_eager)
 
 
 @pytest.mark.parametrize("also_late", MACHINES)
@@ -141,6 +142,18 @@ def test_nothing_is_lost_to_an_old_disk_while_two_servers_are_absent(also_late):
 
 def test_every_server_gets_in_however_often_a_move_was_interrupted():
     assert all(crash_and_restart(seed, is_rough=True) for seed in SEEDS)
+
+
+@pytest.mark.parametrize(("term", "may_stand"), [(5, True), (6, False)])
+def test_an_addition_that_the_furthest_member_lacks_is_not_waited_for(term, may_stand):
+    """B still names the members of the move before. A later term's leader might have dropped A."""
+    logs = {"a": (5, 9, "abc"), "b": (3, 4, "abce"), "c": (5, 8, "abc"), "d": (term, 10, "abcd")}
+    reports = {
+        machine: Report("", {"x": Position(*end)}, id=machine, voters={"x": frozenset(members)})
+        for machine, (*end, members) in logs.items()
+    }
+    ruling = Admission("a").rule(reports | {"e": Report("", {}, id="e")})
+    assert ruling.withheld == (set() if may_stand else {CANDIDACY + "x"})
 
 
 @pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)

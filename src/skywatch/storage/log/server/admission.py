@@ -136,7 +136,7 @@ class Admission:
 
     def _turns(self, group: str, held: Positions, reports: Reports) -> _Turns:
         voters = {machine: _voters(group, machine, reports) for machine in held}
-        first = max((m for m in held if not _is_outsider(m, voters)), key=held.__getitem__)
+        first = max((m for m in held if not _is_outsider(m, held, voters)), key=held.__getitem__)
         furthest, latest, waiting = held[first], voters[first], dict[str, set[str]]()
         if furthest.entries <= _OPENING_ENTRIES:
             return _Turns(waiting, set())
@@ -191,13 +191,25 @@ class Admission:
         return _Turns({}, {*behind})
 
 
-def _is_outsider(machine: str, voters: Mapping[str, set[str]]) -> bool:
-    """Whether three other logs name only each other, so that all that was acknowledged is in them.
+def _is_outsider(machine: str, held: Positions, voters: Mapping[str, set[str]]) -> bool:
+    """Whether all that was acknowledged is in the logs of three others.
 
     Two of them would name it if its addition had been committed, and only one may be an old copy.
+    So it is enough that they name only each other. It is also enough that the furthest of them
+    does, and ends in this log's term: that leader could commit nothing later without two of them.
     """
     others = voters.keys() - {machine}
-    return len(others) == REPLICAS and all(voters[each] == others for each in others)
+    if len(others) == REPLICAS and all(voters[each] == others for each in others):
+        return True
+    return any(
+        len(voters[each]) == REPLICAS
+        and each in voters[each]
+        and voters[each] <= others
+        and held[each] == max(held[member] for member in voters[each])
+        and held[each].term == held[machine].term
+        and held[each] < held[machine]
+        for each in others
+    )
 
 
 def _may_hide_a_group(reports: Reports, lanes: Collection[str] | None) -> bool:
