@@ -99,7 +99,15 @@ async def test_two_new_machines_wait_for_the_logs_and_so_for_the_third(tmp_path)
 
 @pytest.mark.parametrize(
     ("walls", "reached", "start"),
-    [([0, 0], 3600, 3600), ([3600], 3500, 3600), ([-3600], -60, 0), ([3600], -60, 0)],
+    [
+        ([0, 0], 3600, 3600),
+        ([3600], 3500, 3600),
+        ([-3600], -60, 0),
+        ([3600], -60, 0),
+        ([-3600, -3600], -600, 0),  # two slow clocks
+        ([-1.7e9, -1.7e9], -86_400, 0),  # two that lost their time with the power
+        ([0, 86_400], 600, 600),  # one fast clock, while the logs are ahead
+    ],
 )
 async def test_time_starts_again_no_earlier_than_the_logs(tmp_path, walls, reached, start):
     others = Others(**{name: (wall, None) for name, wall in zip("bc", walls, strict=False)})
@@ -177,6 +185,26 @@ async def test_a_far_machine_is_asked_once_when_it_is_as_quick_as_before(tmp_pat
     keeper, far = keeper_among(tmp_path, others), Machine("b", "b", 7400)
     for asked in (timekeeper.EXCHANGES, timekeeper.EXCHANGES + 1):
         assert await keeper._offset(far) and others.asked == asked
+
+
+@pytest.mark.parametrize(
+    "true_lead_s",
+    [
+        pytest.param(86_400, id="one clock stood still through a stop of a day"),
+        pytest.param(
+            0,
+            id="two clocks leapt by a day in a short stop",
+            marks=pytest.mark.xfail(
+                reason="one-wrong-clock-at-start", strict=True, raises=AssertionError
+            ),
+        ),
+    ],
+)
+async def test_time_is_right_in_two_worlds_with_the_same_clocks_and_logs(tmp_path, true_lead_s):
+    keeper = keeper_among(tmp_path, Others(b=(86_400, None), c=(86_400, None)))
+    async with keeping(keeper, reached=time.time() - 60):
+        ahead_s = lead_s(keeper)
+    assert ahead_s == pytest.approx(true_lead_s, abs=5)
 
 
 @pytest.mark.xfail(reason="one-wrong-clock-at-start", strict=True, raises=AssertionError)

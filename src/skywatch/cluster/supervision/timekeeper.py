@@ -116,6 +116,13 @@ class Timekeeper:
 
 
 def _starting_time(walls: list[float], reached: float) -> float:
-    """Never before the logs. Of two clocks the earlier is safer: time can only slew back."""
-    possible = walls if len(walls) > 2 else [wall for wall in walls if wall >= reached]
-    return max(statistics.median_low(possible or walls), reached)
+    """Never before the logs. Of two clocks the earlier is safer: time can only slew back.
+
+    If most clocks are before the logs, either they are wrong or the logs are ahead. Then another
+    clock is believed only if it is nearer to the logs than they are.
+    """
+    middle = statistics.median_low(walls)
+    if middle >= reached:
+        return middle
+    possible = min((wall for wall in walls if wall >= reached), default=reached)
+    return possible if len(walls) == 2 or possible - reached < reached - middle else reached
