@@ -9,11 +9,27 @@ Copying replicas held verdicts for 5 to 15 s on slow links.
 
 **Open.** `status` is right to fail: the cluster could not take another failure. No setting of the server
 limits the rate, and smaller windows [made copies time out](../refilling-a-server.md). Nor can it pass in time: a month of peak is 6 TB, which in 120 s is 50 GB a second.
-For the held verdicts, these were weighed and not built:
+
+**An attempt on the held verdicts.** The kernel can limit what the server cannot, so we set `SO_MAX_PACING_RATE` on each donor's route to the empty server. To keep commits from queueing behind the copy,
+we also gave the lanes' Raft a route of its own, with `cluster_traffic: owner`. The scene was that of `benchmarks/refill.py` on links of 250 Mbit/s, with 400 MB held, writes at a fixed rate, and readers of every log on two machines.
+The three servers shared three cores.
+
+| | copied in, s | longest wait for an entry, s |
+| --- | --- | --- |
+| as it is | 36, 47, 60 | 6.6, 1.6, 3.8 |
+| paced at 70 Mbit/s a donor | not in 120 | 1.1 |
+| at 130 | not in 120, twice | 3.9, 5.8 |
+| at 170 | not in 120, twice | 4.3, 2.2 |
+| Raft on its own route | 41, 37, 83 | 4.2, 6.5, 7.5 |
+| that, and the copy paced at 70 | 51, 43, 53 | 9.4, 9.7, 7.6 |
+
+A paced route that is shared stalled 77 to 307 times, and left the cluster on two copies. We had expected the last row to be the cure, and its waits were the longest. That is untraced.
+Our guess is that Raft's own catching up, which follows each lane's copy, then has no pace. Neither change was kept.
+
+These were weighed and not built:
 
 | option | why not |
 | --- | --- |
-| Pace the routes' sockets | Commits share them with the copy, and would queue behind it. |
 | Withhold the lanes, and let the server into one at a time | One lane's copy can fill the link too. Each reload cuts the server off for a second, and the time on two copies grows. |
 | Pause the copy while verdicts are late | On a link that is too narrow it might never end, and until it does, one more failure stops the cluster. |
 
