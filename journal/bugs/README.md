@@ -208,6 +208,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [geojson-after-close](geojson-after-close.md): A closed event's GeoJSON had honest positions as its claims
 - [gliders-make-a-spot](gliders-make-a-spot.md): Three honest gliders in one thermal made a spot
 - [good-clocks-rejected](good-clocks-rejected.md): Intake took a queue for a bad counter, and a counter's step for lag
+- [gradual-jam-starts-late](gradual-jam-starts-late.md): A jam that aircraft entered one by one began late, and lacked its first victims
 - [group-teaches-its-spoof](group-teaches-its-spoof.md): A close group taught its spoof to the clocks, and was then clean 150 km out
 - [healed-pause-loses](healed-pause-loses.md): A machine that was paused until it was healed lost all that its feeders sent meanwhile
 - [healed-return-closes-feeders](healed-return-closes-feeders.md): A healed machine's return closed its feeders' only connections

@@ -303,3 +303,23 @@ def test_a_jam_that_one_receiver_still_hears_is_not_ended_by_more_traffic():
     sky.listed[0]["witnesses"], sky.fixed = 1, with_fix(30)
     sky.run(100)
     assert sky.told() == [OPENED]
+
+
+def test_a_zone_that_aircraft_enter_one_by_one_is_dated_by_the_first():
+    sky = Sky(with_fix(26, (52.5, 5)))
+    for wait_s in 40, 40, 30, 20, *[7] * 8:
+        sky.lose(1)
+        sky.run(wait_s)
+    sky.run(60)
+    (event,) = sky.state.areas.events.values()
+    assert (sky.notices[-1].event.spoofed_from, len(event.no_fix)) == (BEGAN + 10, 12)
+
+
+def test_but_not_by_a_loss_that_a_busy_sky_would_have_by_chance():
+    sky = Sky(with_fix(100))
+    sky.lose(1)
+    sky.run(300)
+    for _ in range(10):
+        sky.lose(4)
+        sky.run(3)
+    assert {notice.event.spoofed_from for notice in sky.notices} == {BEGAN + 310}

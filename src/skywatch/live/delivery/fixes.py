@@ -18,6 +18,7 @@ from skywatch.core.engine.outcome import FIXED, NO_FIX, Outcome
 from skywatch.core.engine.tracking import no_fix
 from skywatch.core.engine.tracking.tracker import CENSUS_S
 from skywatch.core.physics import FASTEST_M_S
+from skywatch.formats.alerts import Jam
 from skywatch.formats.routes import Routes
 from skywatch.live.delivery.areas import QUIET_S, REACH_KM
 from skywatch.live.delivery.stories import length, points
@@ -80,6 +81,16 @@ class Scene:
                 together = near & ~rows["again"] & (apart_s <= within_s)
                 trials.append((self.struck, together, 2 * within_s * LOSSES_PER_HOUR / 3600, 0.0))
         return min((self._densest(row, *trial) for trial in trials), key=lambda found: found[0])
+
+    def forerunners(self, jam: Jam) -> Array:
+        """Those struck so near it, and so soon before it, that chance would not give even one."""
+        middle, before_s = points([(jam.lat, jam.lon)]), jam.since - self.rows["since"]
+        struck_km = length(self.struck - middle)
+        every_km = np.sort(np.append(struck_km, length(self._with_fix - middle)))
+        as_near = every_km.searchsorted(np.maximum(struck_km, jam.radius_km), "right")
+        by_chance = as_near * before_s * LOSSES_PER_HOUR / 3600
+        is_evidence = self.is_witnessed & self.rows["lost_there"] & ~self.rows["again"]
+        return np.asarray(is_evidence & (before_s > 0) & (by_chance < 1))
 
     def _densest(
         self, row: int, places: Array, chosen: Array, share: float, blur_km: float

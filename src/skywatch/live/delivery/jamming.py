@@ -80,7 +80,11 @@ class JamWatch(Fixes):
             name = f"area-{scene.names[founders[0]]}-{int(now)}"
             since = np.quantile(scene.rows["since"][founders], 0.25, method="lower").item()
             jam = _described(scene, founders, name, since, now)
-            area = Area(self, Event(None, since), jam, scene, founders)
+            near = free & (beyond_km(jam, scene.struck) <= MARGIN_KM)
+            if len(earlier := np.flatnonzero(near & scene.forerunners(jam))):
+                since, founders = scene.rows["since"][earlier].min(), np.union1d(founders, earlier)
+                jam = _described(scene, founders, name, float(since), now)
+            area = Area(self, Event(None, jam.since), jam, scene, founders)
             yield replace(jam, quorum=area.quorum(now))
         while merged := _next_merger(areas, judged):
             yield merged
