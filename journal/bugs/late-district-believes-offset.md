@@ -24,6 +24,25 @@ A district is now held for as long as it is undecided, up to the same 15 s, and 
 
 Without that second try the peaks were 79, 66 and 47, but an honest network had 77% of its clocks after 10 s, against 97%, and test_ties.py failed. With it, clocks come as soon as before. It costs up to twelve more surveys a second at the start.
 
-**What is left.** Those comparisons are untraced. One district of 104 passed as honest.
+## Aircraft that were taken for honest
 
-Tests: two in tests/core/learning/clocks/test_offsets.py. A third, that none is ever so far out, is expected to fail.
+We logged each survey round the clocks that were still out. Every aircraft was shifted, yet each survey that found the offset vouched for a quarter of them as honest.
+An offset cancels between two neighbours that share it, so they fit as well with it as without, and a tie counted as honest. Their claims were then believed.
+Now each aircraft's side is told against those whose side is known, and one that cannot be told teaches nothing.
+
+There were two lesser causes. An offset lapsed after 12 s, though a large network's next survey can take longer; now only a survey ends it.
+And three quarters of differences can be blind to 900 m, which passed as honest; now a first clearing looks for an offset too.
+
+| receivers; offset; share of aircraft | comparisons over 500 m out in 30 s: before | with sides told | **and the other two** |
+| --- | --- | --- | --- |
+| 1,500; 900 m; all | 1,582 of 228,413 | 896 | 204 |
+| 2,500; 1,200 m; all | 1,723 of 362,405 | 312 | 96 |
+| 900; 1,200 m; 70% | 70 | 26 | 0 |
+| 25; 700 m; all, in ten worlds | 1,256 | 1,256 | 977 |
+| 4; 1 km; all, in ten worlds | 257 | 0 | 0 |
+
+Clocks come as soon as before, and the honest worlds, some with sites 300 m out, gave the same counts.
+
+**What is left.** The test's world has three comparisons, of at most 533 m. A survey on little traffic finds too small an offset: 760 m for 900 in one that we read.
+
+Tests: three in tests/core/learning/clocks/test_offsets.py. A fourth, that none is ever so far out, is expected to fail.
