@@ -14,6 +14,16 @@ In the other two, a quarter or more of the receivers creep away while the aircra
 
 In ten worlds where three antennas really move, they are found just as soon. The cost is one more fit.
 
-**What is left.** One world in ten with creeping forgers and a matching drag still unseats a site, by 542 m, with either change.
+## With a spoof to match
 
-Tests: `test_two_forgers_do_not_unseat_a_site_that_rests_on_them` in tests/core/learning/clocks/test_sites.py. The next is expected to fail.
+Seven of 80 worlds with creeping forgers and a matching drag still unseated 13 sites. Among the forgers, those are the receptions of an honest antenna that creeps the other way.
+But at the edge of their party, clocks are noisy against their neighbours, though they suit the fit. That was so in all seven worlds, and in one of 27 where antennas really moved.
+So no proof now ends while another proven clock has over 120 m of noise, and half as much again as in the fit. A clock that is simply rough is as rough in both.
+
+That left two sites in two worlds. In 60 worlds where antennas move, half with doubled noise, they stayed in use for just as long. The share of copies that agree with the fit told nothing: it was 97% or more in both kinds.
+
+**Cost.** Such a clock can put off the finding of a neighbour that has really moved.
+
+**What is left.** Those two worlds.
+
+Tests: `test_two_forgers_do_not_unseat_a_site_that_rests_on_them` in tests/core/learning/clocks/test_sites.py, and the next, of which one case is expected to fail.

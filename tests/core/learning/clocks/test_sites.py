@@ -133,9 +133,12 @@ def test_two_forgers_do_not_unseat_a_site_that_rests_on_them():
     assert not upheaval(5142, "step", 60).unproven
 
 
-@pytest.mark.xfail(reason="forgers-unseat-a-neighbour", strict=True)
-def test_nor_do_forgers_who_creep_as_the_aircraft_over_them_are_dragged():
-    assert not upheaval(402, "creep-and-drag", 100).unproven
+UNSEATED = pytest.mark.xfail(reason="forgers-unseat-a-neighbour", strict=True)
+
+
+@pytest.mark.parametrize("seed", [402, 417, pytest.param(411, marks=UNSEATED)])
+def test_nor_do_forgers_who_creep_as_the_aircraft_over_them_are_dragged(seed):
+    assert not upheaval(seed, "creep-and-drag", 120).unproven
 
 
 def test_three_antennas_that_move_at_once_are_not_taken_for_a_spoof():

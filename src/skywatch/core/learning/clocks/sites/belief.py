@@ -23,6 +23,7 @@ _STRAINED_M: Final = 60.0
 _FEW, _FEW_SHARE = 2, 0.1  # so many members may be strained by faults of their own
 _TROUBLED_SHARE: Final = 1 / 3
 _QUIET_M: Final = 120.0
+_RESTLESS: Final = 1.5  # its noise among its neighbours, over that in a fit
 _SAME_SIGMAS: Final = 3.0
 _REFUTING_AIRCRAFT: Final = 5
 _CAREFUL_M: Final = 50.0
@@ -99,11 +100,14 @@ def has_left(found: Fit, arrivals: Arrivals, tracks: Array, loose: Array) -> Arr
     """Which of the proven sites that this fit let `loose` have gone, and leave all others at peace.
 
     Only sites that stay put are witnesses. False claims can make a clock noisy, and suit two of
-    them, so it takes three unless the clocks have found more than noise.
+    them, so it takes three unless the clocks have found more than noise. Nor is a clock at
+    peace if it suits the fit far better than it suits its neighbours, as at the edge of a forgery.
     """
     steady = ~loose & (tracks["moves"] < MOVED)
     needed = np.where(tracks["disputed"] | (tracks["island"] == 0), 2, 3)
-    gone = loose & is_sound(found) & has_moved(found, tracks)
+    restless = tracks["noise_m2"] > np.maximum(_QUIET_M, _RESTLESS * found.noise_m) ** 2
+    at_peace = not (restless & ~loose & (tracks["proof"] == Proof.PROVEN)).any()
+    gone = loose & is_sound(found) & has_moved(found, tracks) & at_peace
     gone &= is_outnumbered(found, arrivals, steady, needed[arrivals.member])
     after = tracks.copy()
     after["proof"][gone] = Proof.FOUND
