@@ -106,6 +106,18 @@ Worlds of six, on fresh seeds, in which every spoof was alerted. Before is 2335a
 | **open:** four sites with clocks, and six aircraft | 5 | 5 |
 
 One world of the first row now has an unconfirmed false incident, from the fingerprint, on the recording's last message.
-In the open rows the evidence exists, and is too weak to tell from a slipped list's. They give the safe answer. Who heard, and hearings that add up over minutes, were not tried.
+In the open rows the evidence exists, and is too weak to tell from a slipped list's. They give the safe answer. Who heard was not tried.
+
+**Hearings that add up.** Neighbours' hearings now share their last 1,500 messages, and each aircraft's levels are averaged, so that fading falls out. The bar is the same.
+
+| worlds of 32 in which every spoof was alerted, without clocks | before | now |
+| --- | --- | --- |
+| within 80 km, 2,100 km west | 26 | 30 |
+| within 80 km, towards the swapped sites | 31 | 32 |
+| **open:** within 30 km | 8 | 9 |
+
+None of 540 slipped lists was cleared. The highest score was 2.0, against 2.2 before.
+
+**Cost of another fix.** [Reach now names a near mirror image](thin-traffic-hides-lost-sign.md) where there are no counters. So a spoof of every aircraft towards one, from the start, waits for a hearing too.
 
 Tests: tests/core/learning/radios/test_trials.py. One case of `test_nor_does_it_without_clocks` is expected to fail.

@@ -28,6 +28,7 @@ def assert_all_alerted(sky, *options):
     assert {alert["aircraft"] for alert in result.opened()} == spoofed
     assert "set aside" not in result.output
     assert not h.clean([row for row in result.verdicts if row["sent"].error_km > 100])
+    return result.opened()
 
 
 @pytest.mark.parametrize(
@@ -56,9 +57,11 @@ def test_a_spoof_that_is_under_way_at_the_start_unseats_no_site(world):
         ((33.0, 35.0), (-300, 350)),
         ((51.0, 15.0), (-2100, 0), 0, 40, 120),
         ((33.0, 35.0), (-300, 350), 4, 40, 120, 3005),
-        pytest.param(((51.0, 15.0), (-2100, 0), 0, 40), marks=UNSEATS),
+        ((51.0, 15.0), (-2100, 0), 0, 40),
+        ((51.0, 6.0), (-800, 0), 0, 40),
+        pytest.param(((33.0, 35.0), (-300, 350), 8, 5, 5), marks=UNSEATS),
     ],
-    ids=["mirrored", "swapped", "far", "in-reach-of-two", "far-from-a-close-group"],
+    ids=["mirrored", "swapped", "far", "in-reach-of-two", "far-from-a-close-group", "all", "town"],
 )
 def test_nor_does_it_without_clocks(world):
     sky = early_spoof(*world)
@@ -68,7 +71,7 @@ def test_nor_does_it_without_clocks(world):
 
 @pytest.mark.parametrize("far", [True, False])
 def test_sites_that_such_a_spoof_does_unseat_are_named_and_call_no_false_claim_clean(far):
-    world = ((51.0, 15.0), (-2100, 0), 0, 40) if far else ((33.0, 35.0), (-300, 350), 8, 5, 5)
+    world = ((51.0, 15.0), (-2100, 0), 0, 40, 5) if far else ((33.0, 35.0), (-300, 350), 8, 5, 5)
     sky = early_spoof(*world)
     sky.remove_clocks()
     result = h.score(sky)
@@ -90,13 +93,14 @@ def test_a_spoof_that_mirrors_all_traffic_as_a_lost_sign_would_is_never_clean():
 
 
 def test_a_site_that_was_saved_as_trusted_stays_settled_after_a_restart(tmp_path):
-    """From no model and with no clocks, this spoof unseats every site."""
+    """From no model and with no clocks, this spoof unseats every site until levels clear it."""
     world, model = ((51.0, 15.0), (-2100, 0)), str(tmp_path / "model")
     h.score(early_spoof(*world, honest=40), "--save-model", model)
     sky = early_spoof(*world, honest=0, early=40)
     sky.epoch += 1000
     sky.remove_clocks()
-    assert_all_alerted(sky, "--model", model)
+    opened = assert_all_alerted(sky, "--model", model)
+    assert np.median([alert["issued"] for alert in opened]) < sky.epoch + 10
 
 
 def slipped(centre, count, half_km):
@@ -132,6 +136,22 @@ def test_without_clocks_their_levels_name_them(centre, cause):
     sky.remove_clocks()
     result = h.score(sky)
     assert not result.alerts and cause in " ".join(result.output.split())
+
+
+@pytest.mark.parametrize("count", [4, 12])
+def test_reach_names_them_where_too_few_aircraft_fly_for_levels_to(count):
+    sky = slipped((52.0, -6.0), count, 60)
+    del sky.flights[10:]
+    sky.remove_clocks()
+    assert_named(sky, "wrong sign")
+
+
+@pytest.mark.xfail(reason="thin-traffic-hides-lost-sign", strict=True, raises=AssertionError)
+def test_thin_traffic_that_is_partly_in_reach_of_the_listed_sites_is_not_accused():
+    sky = slipped((52.0, -4.0), 12, 60)
+    del sky.flights[10:]
+    sky.remove_clocks()
+    assert not h.score(sky).opened()
 
 
 def test_sound_sites_whose_traffic_is_all_over_their_images_stay_in_use_without_clocks():

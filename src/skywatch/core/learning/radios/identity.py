@@ -54,6 +54,7 @@ IDENTITY: Final = np.dtype(
         ("doubling", "f4"),  # the running share of its copies that it also sent at another level
         ("state", "i4"),  # the `RadioState` that sets it aside, or 0
         ("hearings", "i4"),  # that `loudness` has given it
+        ("timed", "?"),  # it has given a counter, so a trial can speak for it
         ("accused", "?"),  # of a slip, by reach alone
         ("loud_as_listed", "?"),  # a hearing has cleared it of that
     ],
@@ -103,6 +104,7 @@ def note(rows: Array, messages: Array, copies: Array, zones: Array) -> None:
         _note_doubles(rows, message, own)
         for copy in own:
             row = rows[copy.receiver]
+            row.timed |= not math.isnan(copy.reading_s)
             if len(own) <= _MOST_COMPARED:
                 _compare_copies(row, copy, own)
             if copy.signal and not row.nearness.settled:
@@ -264,6 +266,8 @@ def _has_slipped(row: Record) -> bool:
     row.accused = not tried and row.slip_case >= _SLIP_SURE * bar
     if not (row.accused or row.nearness.settled) and finding == Finding.NONE.value:
         slip = nearness.slip_of(row.nearness, bar)
+        if slip == NO_SLIP and not row.timed:
+            slip = nearness.only_slip_in_reach(row.nearness, _EXCHANGED)
         if slip != NO_SLIP:
             row.accused = True
             _call_trial(row, slip)

@@ -19,16 +19,19 @@ from skywatch.core.learning.radios.nearness import OVERHEAD_M
 
 _ROUNDS: Final = 5  # of a hearing
 _MOST_HEARINGS: Final = 12  # of a receiver, or chance would clear it in the end
-_MOST_MESSAGES, _MOST_MEMBERS = 96, 24
+_MOST_MESSAGES, _MOST_AIRCRAFT, _MOST_MEMBERS = 1500, 96, 24
 _FEWEST_MEMBERS, _FEWEST_AIRCRAFT = 8, 8
-_HORIZON_M: Final = 350e3
+_HORIZON_M, _FLOWN_M = 350e3, 20e3
 _STEPS_M: Final = np.arange(-300e3, 301e3, 50e3)
 _MIDDLES_M: Final = (_STEPS_M + 1j * _STEPS_M[:, None]).ravel()  # of the traffic, from the sites'
 _SURE, _UNDONE = 2.5, -1.0  # standard errors
 
 
 class Hearings:
-    """One at a time, of an accused receiver and those that hear the same messages."""
+    """One at a time, of an accused receiver and those that hear the same messages.
+
+    Neighbours' hearings add up, since fading hides the few decibels between sites that stand close.
+    """
 
     def __init__(self) -> None:
         self._host, self._rounds = -1, 0
@@ -50,11 +53,15 @@ class Hearings:
             return
         if self._heard:
             messages, copies = map(np.concatenate, zip(*self._heard, strict=True))
-            _hear(identities, self._host, messages[:_MOST_MESSAGES], copies)
+            messages = messages[-_MOST_MESSAGES:]
+            self._heard = [(messages, copies[len(copies) - int(messages["count"].sum()) :])]
+            _hear(identities, self._host, *self._heard[0])
         accused = np.flatnonzero(identities["accused"])
         accused = accused[identities["hearings"][accused] < _MOST_HEARINGS]
         self._host = int(np.concatenate([accused[accused > self._host], accused, [-1]])[0])
-        self._heard, self._rounds = [], 0
+        self._rounds = 0
+        if not any((copies["receiver"] == self._host).any() for _, copies in self._heard):
+            self._heard = []
 
 
 def _hear(identities: Array, host: int, messages: Array, copies: Array) -> None:
@@ -62,10 +69,7 @@ def _hear(identities: Array, host: int, messages: Array, copies: Array) -> None:
     identities["hearings"][np.append(members, host)] += 1
     if len(members) >= _FEWEST_MEMBERS:
         listed, images = identities["trial"]["sites"][members, 0], identities["meant"][members]
-        repeats = len(messages) / len(np.unique(messages["aircraft"]))
-        lean = _lean(
-            levels_db, points(messages).astype(float), repeats, listed, images.swapaxes(0, 1)
-        )
+        lean = _lean(*_by_aircraft(levels_db, messages), listed, images.swapaxes(0, 1))
         if not _UNDONE <= lean <= _SURE:
             identities["loud_as_listed"][members] = lean > 0.0
 
@@ -73,7 +77,6 @@ def _hear(identities: Array, host: int, messages: Array, copies: Array) -> None:
 def _table(accused: Array, messages: Array, copies: Array) -> tuple[Array, Array]:
     """The accused that heard most aircraft, and their levels by message, or NaN."""
     message = np.repeat(np.arange(len(messages)), messages["count"])
-    copies = copies[: len(message)]
     used = accused[copies["receiver"]] & (copies["signal"] > 0)
     receivers, column = np.unique(copies["receiver"][used], return_inverse=True)
     levels_db = np.full((len(messages), len(receivers)), np.nan)
@@ -85,7 +88,21 @@ def _table(accused: Array, messages: Array, copies: Array) -> tuple[Array, Array
     return receivers[best], levels_db[:, best]
 
 
-def _lean(levels_db: Array, claims: Array, repeats: float, listed: Array, images: Array) -> float:
+def _by_aircraft(levels_db: Array, messages: Array) -> tuple[Array, Array]:
+    """Mean levels and claims near its latest place. It repeats its errors, so it counts once."""
+    heard, claims = np.isfinite(levels_db)[::-1], points(messages).astype(float)[::-1]
+    levels_db = _contrasts(np.nan_to_num(levels_db)[None, ::-1], heard)[0]
+    addresses = messages["aircraft"][::-1]
+    _, latest, counts = np.unique(addresses, return_index=True, return_counts=True)
+    latest = latest[np.argsort(-counts, kind="stable")[:_MOST_AIRCRAFT], None]
+    near = np.linalg.norm(claims - claims[latest], axis=2) < _FLOWN_M
+    own = 1.0 * (near & (addresses == addresses[latest]))
+    compared = own @ (heard & (heard.sum(axis=1, keepdims=True) > 1))
+    mean_db = own @ levels_db / np.where(compared, compared, np.nan)
+    return mean_db, own @ claims / own.sum(axis=1, keepdims=True)
+
+
+def _lean(levels_db: Array, claims: Array, listed: Array, images: Array) -> float:
     """By how many standard errors the listed sites fit better than any of their images.
 
     The images may shift the claims too, or the listed sites would win by their freedom alone.
@@ -100,13 +117,13 @@ def _lean(levels_db: Array, claims: Array, repeats: float, listed: Array, images
     guesses = [_nearness(np.vstack([_flat_m(claims, each), moved_m]), each) for each in images]
     slips = sum(map(len, guesses))
     guesses.append(_nearness(np.vstack([moved_m, partly_m]), listed))
-    return _lead(levels_db, np.vstack(guesses), slips, repeats)
+    return _lead(levels_db, np.vstack(guesses), slips)
 
 
-def _lead(levels_db: Array, guesses: Array, slips: int, repeats: float) -> float:
+def _lead(levels_db: Array, guesses: Array, slips: int) -> float:
     """Of the best spoof over the best of the `slips`, which are the first of the guesses.
 
-    An aircraft `repeats` its errors, and an antenna's own pattern is in all of its levels.
+    An antenna's own pattern is in all of its levels.
     """
     heard = np.isfinite(levels_db)
     left_db, nearness = (
@@ -118,7 +135,7 @@ def _lead(levels_db: Array, guesses: Array, slips: int, repeats: float) -> float
     slip, spoof = explained[:slips].argmax(), slips + explained[slips:].argmax()
     slip_db, spoof_db = (nearness[each] * along[each] / size[each] for each in (slip, spoof))
     pulls = (left_db - spoof_db) * (spoof_db - slip_db)
-    variance = max((pulls.sum(axis=0) ** 2).sum(), repeats * (pulls**2).sum())
+    variance = max((pulls.sum(axis=0) ** 2).sum(), (pulls**2).sum())
     return float((explained[spoof] - explained[slip]) / (2.0 * np.sqrt(variance) + 1e-6))
 
 

@@ -20,6 +20,7 @@ _APART_M: Final = 50e3  # the fingerprint convicts nobody for a nearer slip
 OVERHEAD_M: Final = 15e3  # an aircraft gets no louder within this
 _RECOUNT_S: Final = 120.0  # in which an aircraft's level says the same
 _FEWEST, _MOST = 12.0, 100.0  # aircraft. Beyond the second, old ones fade.
+_FEWEST_UNREACHED: Final = 3.0
 _IN_REACH: Final = 0.9  # the share of them that an image must be able to hear
 _LEAST_EXPLAINED, _MOST_EXPLAINED = 0.3, 0.85  # of the variance of levels
 _SURE: Final = 7.0  # nats
@@ -58,7 +59,7 @@ def add(
         site = listed if slip == _LISTED else (meant[slip, 0], meant[slip, 1], meant[slip, 2])
         range_m = distance_m(claim, site)
         far = math.log(math.hypot(range_m / OVERHEAD_M, 1.0))
-        possible = range_m < reach_m and distance_m(site, listed) > _APART_M
+        possible = range_m < reach_m and (slip == _LISTED or distance_m(site, listed) > _APART_M)
         sums.far[slip] += share * (far - sums.far[slip])
         sums.far2[slip] += share * (far * far - sums.far2[slip])
         sums.product[slip] += share * (far * level_db - sums.product[slip])
@@ -72,6 +73,16 @@ def slip_of(sums: Record, bar: float) -> int:
     slip, lead = _likeliest(sums)
     sure = lead > _SURE * bar and _explained(sums, slip) > _LEAST_EXPLAINED * bar
     return slip if sure else NO_SLIP
+
+
+@inner
+def only_slip_in_reach(sums: Record, slips: int) -> int:
+    """Which of the first `slips` could have heard its aircraft, if the listed site could not."""
+    if sums.aircraft >= _FEWEST_UNREACHED and not sums.in_reach[_LISTED]:
+        for slip in range(slips):
+            if sums.in_reach[slip] > _IN_REACH:
+                return slip
+    return NO_SLIP
 
 
 @inner

@@ -1,0 +1,17 @@
+# Without counters, a list that lacked its minus signs convicted thin traffic
+
+Open where some traffic is in reach of the listed sites. Found by the slipped lists that we flew to check [another fix](early-spoof-unseats-sites.md). Eight to twenty sites round 52 N, 6 W lacked their sign and had no counters.
+Under 12 to 40 honest aircraft, 13 of 15 worlds convicted most of them, from the seventh second on.
+
+**Cause.** A mirror image within 1,500 km was left to arrival times, or else to each receiver's levels. Those need twelve aircraft, and many more under shadows. The fingerprint convicts first.
+
+**Fix.** A new receiver with no counter is set aside once it has heard three aircraft, if its mirror image could hear them and its listed site could hear none. One claim in reach of the listed site ends that, and so can a hearing of levels.
+
+In 240 worlds of slipped lists, a quarter of them there, false incidents fell from 897 to 48.
+
+**Cost.** Sound sites with no counters and no saved model, whose every aircraft claims to be over their mirror image from the start, are set aside until levels clear them, which takes eight.
+With 16 sites, all spoofs were alerted in 15 worlds of 16, after a median of 18 s. Before, it was 16, after 7 s. With four honest aircraft among 40, nothing changed.
+
+**What is left.** Those 48 are in two worlds, whose sites spread over about 200 km. Probably their eastern sites hear traffic that the listed ones could hear, as all do nearer Greenwich.
+
+Tests: `test_reach_names_them_where_too_few_aircraft_fly_for_levels_to` in tests/core/learning/radios/test_trials.py. The next is expected to fail.
