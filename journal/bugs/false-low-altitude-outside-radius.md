@@ -1,6 +1,6 @@
 # A spoof with a false altitude too had its true position outside the radius
 
-Open for alerts. Found by an independent test of detection. Twenty airliners entered 6 to 150 km out, and claimed to be 3 or 7 km too low, among five or eight sound receivers.
+Fixed. Found by an independent test of detection. Twenty airliners entered 6 to 150 km out, and claimed to be 3 or 7 km too low, among five or eight sound receivers.
 
 **Cause.** An altitude was believed until arrival times refuted it. Outside the hearers' hull a wrong height passes for another place, so they never did.
 
@@ -17,6 +17,23 @@ Open for alerts. Found by an independent test of detection. Twenty airliners ent
 **Three hearers** cannot check an altitude at all, so a suspect's radius then holds [every height](false-altitude-gets-false-track.md). In two worlds of three receivers, 1,273 of 2,843 points were outside, and now none of 1,662.
 With true altitudes those worlds have 26% fewer points. In `spoofed`, windows with three hearers and a point fell from 98.5 to 96.5%, and the median radius above is 165 m.
 
-**What is left.** In the worst world 11% of alerts are outside. The fix that convicts still believes the altitude, and stands until the track has a place.
+## The fix that convicts
 
-Tests: `test_the_radius_holds_a_suspect_whose_altitude_is_false_too` in tests/core/engine/test_tracks.py. The next is expected to fail.
+That left 11% of alerts outside in the worst world. The fix that convicts still believed the altitude, and stood until the track had a place.
+Its radius now holds the place at each of seven heights that the ranges allow. Learning still takes the narrower radius.
+
+We flew 80 spoofs a row, 6 to 150 km out and claiming to be 7 km too low, past random sites. Each pair is the alerts outside, of about 100 (32 with three hearers); and the verdicts, of about 4,500 (1,509).
+
+| hearers | before | by a straight line | **and a search at each height that moves it over 1 km; a track's slide allows for curvature too** |
+| --- | --- | --- | --- |
+| 3 | 0; 92 | 0; 92 | 0; 3 |
+| 4 | 4; 117 | 2; 83 | 2; 83 |
+| 5 | 6; 347 | 5; 275 | 0; 11 |
+| 8 | 7; 30 | 0; 8 | 0; 7 |
+
+The straight line was our wrong guess: outside a close group, the place at the true height is 20 or 30 km from the one that was found.
+With four hearers and a true altitude, 3 of 95 alerts are outside, before and now.
+
+**Cost.** With true altitudes and five hearers, the median alert's radius grew from 2.4 to 2.7 km there. Three hearers give 3% fewer verdicts a true position. A suspect's message takes eight or more extra fits.
+
+Tests: `test_the_radius_holds_a_suspect_whose_altitude_is_false_too` in tests/core/engine/test_tracks.py, and the next.

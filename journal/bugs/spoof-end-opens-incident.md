@@ -9,7 +9,7 @@ had been confirmed more finely than the jump, or the hearers clearly favour it, 
 false, and its radius covers both. True positions inside their radius went from 99.7% to 100% in one world without
 clocks.
 
-Two things have no fix. The honest messages after such an end are `suspect` for 30 s. And an incident under 50 km is
+An incident under 50 km is
 never cleared without clocks, since no verdict is fine enough to see its offset.
 
 The fault rig saw the same with clocks, on an aircraft that only one or two receivers heard. It was frozen for 44 s with no alert, and the leap of 2 km back opened an incident 15 s after the spoof's end.
@@ -32,8 +32,14 @@ were doubted by 2 km and most of whose clocks had not been vouched for in a minu
 
 Tests: `test_without_clocks_a_small_jump_is_unconfirmed_and_takes_no_side` in tests/core/engine/test_broken_tracks.py flies both worlds. The three rows are in test_witnesses.py, test_confidence.py and test_jump_and_clock.py.
 
-Seeds 1000 to 1047 now have 14 of 288. That the honest messages after such an end are not `suspect` is expected to fail, in test_broken_tracks.py.
+Seeds 1000 to 1047 now have 14 of 288.
 
 We read three more. One had no clocks. In two, clocks that nobody had vouched for in a minute or more had parted steadily during the drag. They may not convict, but they can excuse:
 a leap alone now convicts nobody if a pair had parted by 300 m on the old track, and no clock prefers that track. Asking that the clocks prefer the new place cured neither.
 That spares one of the two. In the other a doubted site excused the growth. The cost is that such a spoof gets no alert at all, and that a small jump on straying clocks waits for other evidence. test_jump_and_clock.py has it.
+
+## The verdicts take no side either
+
+The honest messages after such an end were `suspect` for 30 s, and we had said that this had no fix. But `insufficient_coverage` is right in both worlds.
+A leap of which either side may be false now gives `suspect` for 2 s, which opens the incident. Any later evidence against the new side brings `suspect` back.
+The cost is that a small clockless spoof has 28 s fewer of them. It is alerted as soon, and its verdicts name the incident. test_broken_tracks.py has both.

@@ -221,10 +221,22 @@ def test_without_clocks_a_small_jump_is_unconfirmed_and_takes_no_side(true_km):
     assert all(change.true_radius_km > 10 for change in stage.incidents)
 
 
-@pytest.mark.xfail(reason="spoof-end-opens-incident", strict=True)
 def test_without_clocks_the_honest_messages_after_an_unseen_spoof_are_not_suspect():
     stage = Stage().fly(0, 20, partial(cruise, north_km=10), clocked=False)
     assert "suspect" not in kinds(stage.fly(20, 90, clocked=False).run(), 25)
+
+
+def test_a_leap_stays_suspect_if_clocks_then_contradict_its_new_side():
+    spoof = partial(cruise, north_km=10)
+    stage = Stage().fly(0, 20, clocked=False).fly(20, 26, spoof, clocked=False)
+    assert kinds(stage.fly(26, 45, spoof, by=(2, 6)).run(), 30) == {"suspect"}
+
+
+@pytest.mark.xfail(reason="spoof-end-opens-incident", strict=True, raises=AssertionError)
+def test_the_end_of_a_thinly_heard_spoof_opens_no_incident_over_5_s_later():
+    stage = Stage().fly(0, 20, partial(cruise, north_km=10), clocked=False)
+    stage.fly(20, 27, by=[0], clocked=False).fly(27, 50, clocked=False).run()
+    assert all(change.time < T0 + 25 for change in opened(stage))
 
 
 def test_a_thinly_heard_twin_that_misses_some_beats_has_not_jumped_to_the_other():

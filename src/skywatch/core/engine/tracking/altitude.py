@@ -10,13 +10,13 @@
 import math
 from typing import Final
 
-from skywatch.base.geo import Point, east_north_up, moved
+from skywatch.base.geo import Point
 from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.doubts import square
 from skywatch.core.engine.judging.timing.honest import FREE_M2
-from skywatch.core.engine.judging.timing.ranges import Range
+from skywatch.core.engine.judging.timing.ranges import USUAL_CEILING_M, Range
 from skywatch.core.engine.tracking.records import Belief, Frame
 
 ANY_M: Final = 7000.0
@@ -25,7 +25,6 @@ ANY_SIGMA_M: Final = 4000.0
 _WEATHER_M, _WEATHER_SHARE = 100.0, 0.03  # one sigma between pressure altitude and height
 _WEATHER_M2_S = 20.0
 _CLIMB_M_S, _STEEPEST_M_S, _CLIMB_LASTS_S = 6.0, 100.0, 60.0
-_USUAL_CEILING_M = 12_500.0
 _LEANS = 2.0  # the freest fit is drawn towards `ANY_M`, and so shows only a part
 _HIGH_AIRFIELD_M = 2000.0  # an encoder that is stuck from the start gives no more
 _MOST_MISFIT, _LOUDEST_CHI2, _MISFIT_GAIN = 4.0, 20.0, 0.1
@@ -57,8 +56,8 @@ def weigh(belief: Belief, place: Point, ranges: Rows[Range], count: int, time: f
     """Try it against a frame from near this place. That takes a range to spare."""
     belief.has_spare_range = count > 3
     if belief.has_spare_range and sigma_m(belief, time) < ANY_SIGMA_M:
-        told = _sums_at(ranges, count, place, belief.altitude_m, sigma_m(belief, time))
-        free = _sums_at(ranges, count, place, ANY_M, ANY_SIGMA_M)
+        told = rg.sums_at(ranges, count, place, belief.altitude_m, sigma_m(belief, time))
+        free = rg.sums_at(ranges, count, place, ANY_M, ANY_SIGMA_M)
         _note_lean(belief, told, free)
         told_chi2, free_chi2 = rg.solve(told, FREE_M2)[2], rg.solve(free, FREE_M2)[2]
         against = min(told_chi2 - free_chi2, _LOUDEST_CHI2) * (free_chi2 < 0.5 * told_chi2)
@@ -87,9 +86,10 @@ def note_slide(belief: Belief, place: Point, ranges: Rows[Range], count: int, ti
     elif count == 3:
         height_m, climbed_m = rg.altitude_m(place), 2.0 * _CLIMB_M_S * (time - belief.height_seen)
         belief.slide_m = 0.0
-        for other_m in max(height_m - climbed_m, 0.0), min(height_m + climbed_m, _USUAL_CEILING_M):
-            east_m, north_m, _ = rg.solve(_sums_at(ranges, count, place, other_m, 0.0), FREE_M2)
+        for other_m in max(height_m - climbed_m, 0.0), min(height_m + climbed_m, USUAL_CEILING_M):
+            east_m, north_m, _ = rg.solve(rg.sums_at(ranges, count, place, other_m, 0.0), FREE_M2)
             belief.slide_m = max(belief.slide_m, math.sqrt(east_m * east_m + north_m * north_m))
+        belief.slide_m = rg.unbent_m(belief.slide_m, rg.typical_m(ranges, count))
 
 
 @inner
@@ -117,7 +117,7 @@ def refute(belief: Belief) -> None:
 @inner
 def highest_m(belief: Belief, height_m: float, unsure_m: float) -> float:
     """For ruling out places beyond the horizon, which a spoofed altitude must not do."""
-    return max(height_m + 2.0 * unsure_m, _USUAL_CEILING_M * belief.is_spoofed)
+    return max(height_m + 2.0 * unsure_m, USUAL_CEILING_M * belief.is_spoofed)
 
 
 @inner
@@ -154,12 +154,3 @@ def _may_be_stuck(belief: Belief, frame: Frame) -> bool:
     if not belief.has_given_altitude:
         belief.has_given_altitude, belief.first_altitude_m = True, frame.altitude_m
     return bool(frame.altitude_m == belief.first_altitude_m)
-
-
-@inner
-def _sums_at(
-    ranges: Rows[Range], count: int, place: Point, height_m: float, unsure_m: float
-) -> rg.Sums:
-    lifted = moved(place, east_north_up(place)[2], height_m - rg.altitude_m(place))
-    rg.aim(ranges, count, lifted, unsure_m)
-    return rg.total(ranges, count)[0]

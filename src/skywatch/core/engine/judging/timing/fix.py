@@ -15,6 +15,7 @@ from skywatch.base.geo import (
 from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.judging.timing import ranges as rg
+from skywatch.core.engine.judging.timing.doubts import square
 from skywatch.core.engine.judging.timing.ranges import Range
 
 _STEP_PRIOR_M2 = 1e5**2
@@ -22,6 +23,8 @@ _MAX_STEP_M = 8e4
 _MAX_RANGE_M = 7e5
 _AFAR_M = (8e3, 16e3, 40e3, 150e3)
 _AFAR_SPREADS, _AFAR_SLACK = 4.0, 0.2
+_HEIGHT_STEPS, _WRONG_HEIGHT_CHI2 = 6, 6.0
+_STRAIGHT_M = 1000.0  # a straight line understates a longer slide
 
 
 @inner
@@ -47,6 +50,33 @@ def locate(
         if agreed:
             return place, radius_m, used
     return guess, math.inf, 0
+
+
+@inner
+def slide_m(ranges: Rows[Range], count: int, found: Point, alt_m: float, height_m: float) -> float:
+    """How far a place that was `found` would move, at any other height that the ranges allow.
+
+    Outside its hearers' hull, a false altitude passes for another place.
+    """
+    told = rg.solve(rg.sums_at(ranges, count, found, alt_m, height_m), _STEP_PRIOR_M2)
+    most_m = 0.0
+    for step in range(_HEIGHT_STEPS + 1):
+        other_m = rg.USUAL_CEILING_M * math.sqrt(step / _HEIGHT_STEPS)  # even steps of range
+        other = rg.solve(rg.sums_at(ranges, count, found, other_m, height_m), _STEP_PRIOR_M2)
+        moved_m = math.sqrt(square(other[0] - told[0], other[1] - told[1]))
+        if other[2] < told[2] + _WRONG_HEIGHT_CHI2:
+            most_m = max(most_m, moved_m)
+        if moved_m > _STRAIGHT_M:
+            place, radius_m = descend(ranges, count, found, other_m, height_m)
+            if radius_m < math.inf:
+                most_m = max(most_m, _level_m(place, found))
+    return most_m
+
+
+@inner
+def _level_m(place: Point, other: Point) -> float:
+    (east, north, _), apart = east_north_up(place), minus(other, place)
+    return math.sqrt(square(dot(apart, east), dot(apart, north)))
 
 
 @inner

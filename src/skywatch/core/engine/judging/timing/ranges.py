@@ -21,6 +21,7 @@ MAX_RANGES = 16
 """More copies than this add cost but hardly any accuracy."""
 HIGHEST_M = 18_000.0
 """Hardly anything flies higher."""
+USUAL_CEILING_M = 12_500.0
 LASTING_SHARE = 0.35
 """The part of a range's error variance that averaging cannot remove."""
 
@@ -192,6 +193,16 @@ def aim_at_height(ranges: Rows[Range], count: int, place: Point, height_m: float
             place = moved(place, up, min(max(alt_m + higher_m, 0.0), HIGHEST_M) - alt_m)
             aim(ranges, count, place, height_m)
     return place
+
+
+@inner
+def sums_at(
+    ranges: Rows[Range], count: int, place: Point, height_m: float, unsure_m: float
+) -> Sums:
+    """Aim at the point over this place that is so high."""
+    lifted = moved(place, east_north_up(place)[2], height_m - altitude_m(place))
+    aim(ranges, count, lifted, unsure_m)
+    return total(ranges, count)[0]
 
 
 @inner

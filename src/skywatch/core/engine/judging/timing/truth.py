@@ -13,6 +13,7 @@ from skywatch.base.jit import inner
 from skywatch.base.rows import Float32, Float64, Row, Rows
 from skywatch.core.engine.copies import Claim
 from skywatch.core.engine.judging.timing import fix, height, mirror, window
+from skywatch.core.engine.judging.timing.doubts import square
 from skywatch.core.engine.judging.timing.ranges import Range
 from skywatch.core.engine.sequencing.position import motion
 from skywatch.core.engine.sequencing.position.motion import Motion
@@ -28,7 +29,8 @@ class Truth(Row):
     dy: Float64
     dz: Float64
     radius_m: Float64
-    parting_m_s: Float64
+    slide_m: Float32  # what that lacks if the altitude is false too
+    parting_m_s: Float32
     left: Motion  # the believed track that its claims jumped from, if any
     left_radius_m: Float32
     unchecked_m: Float32  # how far out that track could have been, while the place rests on it
@@ -66,7 +68,8 @@ def locate(
         found, radius_m = moved(moved(place, east, east_m), north, north_m), window_radius_m
     if height.is_suspected(track, claim.time):
         radius_m += distance_m(found, place)
-    offer(track, claim, found, radius_m + doubt_m(track, place, found))
+    if offer(track, claim, found, radius_m + doubt_m(track, place, found)):
+        truth.slide_m = fix.slide_m(ranges, count, found, claim.alt_m, height_m)
     return agreeing
 
 
@@ -78,21 +81,23 @@ def doubt_m(track: Track, place: Point, found: Point) -> float:
 
 
 @inner
-def offer(track: Track, claim: Claim, found: Point, radius_m: float) -> None:
-    """Take this place if it is sharper than what is known."""
+def offer(track: Track, claim: Claim, found: Point, radius_m: float) -> bool:
+    """Take this place if it is sharper than what is known. Returns whether it is."""
     truth = track.truth
-    if radius_m < radius_at(truth, claim.time):
+    sharper = radius_m < radius_at(truth, claim.time)
+    if sharper:
         unsure_m_s = math.sqrt(track.motion.speed_m2_s2)
         truth.parting_m_s = _AIRCRAFT_M_S + motion.ground_speed_m_s(track.motion) + unsure_m_s
-        truth.time, truth.radius_m = claim.time, radius_m
+        truth.time, truth.radius_m, truth.slide_m = claim.time, radius_m, 0.0
         truth.dx, truth.dy, truth.dz = minus(found, (claim.x, claim.y, claim.z))
         truth.left_radius_m, truth.unchecked_m = max(truth.left_radius_m, truth.unchecked_m), 0.0
+    return sharper
 
 
 @inner
 def place_at(truth: Truth, claim: Claim) -> tuple[Point, float]:
     """Where the aircraft was as it sent this claim, and the radius. The sharper way is taken."""
-    radius_m = radius_at(truth, claim.time)
+    radius_m = math.sqrt(square(radius_at(truth, claim.time), truth.slide_m))
     age_s, sigma_m2 = claim.time - truth.left.time, motion.prediction_m2(truth.left, claim.time)
     drift_m = _SIGMAS * math.sqrt(sigma_m2) + 0.5 * HARDEST_TURN_M_S2 * age_s * age_s
     flown_radius_m = truth.left_radius_m + drift_m
@@ -104,7 +109,7 @@ def place_at(truth: Truth, claim: Claim) -> tuple[Point, float]:
 @inner
 def radius_at(truth: Truth, time: float) -> float:
     """The truth is kept relative to the claim, and the aircraft may be flying the other way."""
-    grown_m = truth.parting_m_s * abs(time - truth.time)
+    grown_m = float(truth.parting_m_s) * abs(time - truth.time)
     return float(truth.radius_m + grown_m) if truth.time else math.inf
 
 
