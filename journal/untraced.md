@@ -11,7 +11,6 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | early | `lost` came 0.2 to 0.6 s early. | the same two |
 | routing | Just after a reshard, 8 track points missed an incident's distant operator. | the run with healing and a reshard |
 | late | `delayed` lasted 21.3 s after a storage outage, where 20 is promised. Why all three standbys take over after one is not known either. | [second copies](second-copies.md); [cheap lateness](cheap-lateness.md) |
-| order | Every path got 1 s longer, and half of eight counters then stepped back 2 s. On aircraft that repeat their bytes, misordered pairs rose from 1 to 45 at 8d9d97f7, or from 38 to 377 with 60% counters. It repeats. Our own worlds of that kind do not show it. | `score`; perhaps [this bug](bugs/verdict-names-other-message.md) |
 | misdated | 31 of 51,400 verdicts were over 1 s out, and up to 24 s. | a run with healing, a removal and a restore |
 | status | After several whole restarts, statuses said on time for about 1 s while verdicts 48 s old arrived. | |
 | judged twice | Replay attacks on slow feeds with no counters had 68 messages judged twice, where 63459941 had 1. Unjudged ones fell from 558 to 1. | `score` |

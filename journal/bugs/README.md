@@ -427,6 +427,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
 - [shared-address-called-wild](shared-address-called-wild.md): Honest aircraft that share an address were convicted of hopping
 - [shared-address-hides-spoof](shared-address-hides-spoof.md): A spoof on an address that two others share was missed
+- [shared-delay-splits-dates](shared-delay-splits-dates.md): A delay that all counters shared gave one sending two times
 - [shared-uuid-takes-turns](shared-uuid-takes-turns.md): Two stations with one UUID took turns, and were never quarantined
 - [short-export-misses-named-id](short-export-misses-named-id.md): A short period's export could lack an id that a verdict names, or repeat its neighbour's row
 - [short-gap-opens-jamming](short-gap-opens-jamming.md): A gap of 3 s in a region's feeds opened a jamming event

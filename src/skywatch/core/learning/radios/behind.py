@@ -9,6 +9,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.learning.radios import spells
 
 LATENESS: Final = np.dtype(
     [
@@ -24,6 +25,7 @@ LATENESS: Final = np.dtype(
         ("read_at", "f8"),  # when its last copy with no counter came
         ("flushed_at", "f8"),  # and the first after its last silence
         ("silence_s", "f8"),  # that one's length, unless it has gone on sending since
+        ("spell", spells.SPELL),
         ("connection", "i4"),  # that brings most of its copies first
         ("lead", "i4"),  # in such copies, over the others
         ("shown", "?"),  # there has been one since the last estimate
@@ -66,6 +68,8 @@ def note_read(lateness: Record, seen: float) -> None:
 def note(lateness: Record, late_s: float, aircraft: int, seen: float, sure: bool) -> None:
     if seen < lateness.shown_at - _HELD_S:  # from a log that was held up
         return
+    if sure:
+        spells.note(lateness.spell, late_s, aircraft, seen)
     if sure and seen >= lateness.shown_at and late_s > -_LEAST_SPREAD_S:
         lateness.shown_s = min(late_s, lateness.shown_s) if lateness.shown else late_s
         lateness.shown, lateness.shown_at = True, seen
