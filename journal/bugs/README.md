@@ -357,6 +357,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [quiet-sky-hides-gross-spoof](quiet-sky-hides-gross-spoof.md): In a nearly empty sky, an aircraft that entered 200 km out was not alerted
 - [read-only-backup](read-only-backup.md): A cluster restored from a read-only backup never started
 - [rebooted-decoder-goes-unread](rebooted-decoder-goes-unread.md): `skywatch feed` ignores a decoder for 150 s after its power cut
+- [receipt-takes-first-time](receipt-takes-first-time.md): A cut-off node dropped the first copies of feeds whose other path had stalled
 - [receipts-before-slices](receipts-before-slices.md): A dying ingest node's last entry reaches scorers 6 s late
 - [receipts-delay-live-copies](receipts-delay-live-copies.md): A healthy node dropped live copies for a log that had a backlog
 - [receivers-uncounted-without-first-gateway](receivers-uncounted-without-first-gateway.md): With the first gateway down, no receivers were counted

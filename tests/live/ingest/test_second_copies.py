@@ -66,6 +66,7 @@ class Crowd:
         heard["receiver"] = self.rng.integers(RECEIVERS, size=len(heard))
         heard["body"], heard["clock"] = np.arange(len(heard)), heard["server_time"] * 12e6
         self.delays_s, self.loss = [0.0, 0.05, 0.1], 0.0
+        self.reported_at = START
         self.owed = set()  # what a node has read, and then had time to make safe
         self.recorded_at = np.full(len(heard), np.inf)
         self.disks = [Disk() for _ in MACHINES]
@@ -103,7 +104,10 @@ class Crowd:
 
     async def read(self, index, recorder, courier):
         fed = [np.flatnonzero(np.arange(RECEIVERS) % 3 != each) for each in range(3)]
-        reports = [Report(i, True, 0, *[NOBODY] * 3, attached=as_bits(fed[i])) for i in range(3)]
+        reports = [
+            Report(i, True, 0, *[NOBODY] * 3, attached=as_bits(fed[i]), time=self.reported_at)
+            for i in range(3)
+        ]
         courier.hear(reports, fed[index])
         stream = self.heard[np.isin(self.heard["receiver"], fed[index])]
         at, connection = np.searchsorted(stream["server_time"], self.time()), int(now() * 10)
@@ -346,3 +350,39 @@ def test_a_late_connections_copy_that_the_other_lacks_leaves_time_to_hold_it():
     while not len(sieve.sift(batch, through, TICK_S, NOBODY).receptions):
         batch, through = empty_batch(), through + TICK_S
     assert through - arrived < 0.85
+
+
+@pytest.mark.parametrize(("later_s", "kept"), [(-20, 0), (0.9, 0), (1.1, 5), (20, 5)])
+def test_a_backlog_keeps_the_copies_that_came_well_before_the_recorded_ones(later_s, kept):
+    own, recorded = run_of_five(), run_of_five()
+    own["server_time"], recorded["server_time"] = 100, 100 + later_s
+
+    assert len(*sieve_with_receipt(recorded).sift_backlog([own])) == kept
+
+
+def test_a_cut_off_node_keeps_the_first_times_of_feeds_whose_other_path_is_slow():
+    async def scenario(world):
+        crowd = Crowd(world, 20, TICK_S)
+        crowd.delays_s = [0.0, 6.0, 0.05]
+        await asyncio.sleep(5)
+        world.isolate(MACHINES[0])
+        await asyncio.sleep(25)
+        world.cuts.clear()
+        await asyncio.sleep(30)
+        logged = join([batch.receptions for index in range(3) for batch in crowd.batches(index)])
+        first = np.full(len(crowd.heard), np.inf)
+        np.minimum.at(first, logged["body"].astype(int), logged["server_time"])
+        assert np.max(first - crowd.heard["server_time"]) < 1
+        assert crowd.copies()[crowd.heard["receiver"] % 3 == 1].mean() < 1.2
+
+    simulate(scenario, 0)
+
+
+def test_receipts_pass_between_this_release_and_one_that_gives_them_no_time():
+    async def scenario(world):
+        crowd = Crowd(world, 20, TICK_S)
+        crowd.reported_at = None
+        await asyncio.sleep(25)
+        assert crowd.copies().min() == 1 and crowd.copies()[3 * PER_S :].mean() < 1.02
+
+    simulate(scenario, 0)

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.lib.recfunctions import require_fields
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
@@ -20,13 +21,14 @@ from skywatch.live.ingest.receipts import (
     KEPT_MINUTES,
     RECEIPT,
     SECOND,
+    UNDATED_RECEIPT,
     UNWELL,
     receipts_for,
 )
 from skywatch.live.ingest.sieve import Sieve
 from skywatch.storage.log import Bus
 
-_SUBJECT: Final = "receipts.{}"
+_SUBJECTS: Final = {RECEIPT: "dated-receipts.{}", UNDATED_RECEIPT: "receipts.{}"}
 _FORMAT: Final = "receipts/1"
 _SPAN_S, _MOST_AT_ONCE = 3.0, 32_000  # of one delivery
 _ANSWER_S: Final = 1.0
@@ -48,14 +50,21 @@ class Courier:
         self._unsent: dict[int, deque[tuple[float, Array]]] = {}  # by node, with when each was made
         self._deliveries = asyncio.TaskGroup()
         self._owing: set[int] = set()  # the nodes that last said that they had more
+        self._older: dict[int, bool] = {}  # by node: whether it knows only undated receipts
         self._heard = asyncio.Event()
 
     async def run(self) -> None:
         """Until it is cancelled. Start it before the first `send`."""
-        async with self._deliveries, self._bus.subscribe(_SUBJECT.format(self._ingest)) as inbox:
+        async with self._deliveries:
+            for subject in _SUBJECTS.values():
+                self._deliveries.create_task(self._listen(subject.format(self._ingest)))
+            await asyncio.Future()
+
+    async def _listen(self, subject: str) -> None:
+        async with self._bus.subscribe(subject) as inbox:
             async for message in inbox:
                 sender, receipts, has_more = unpack(_FORMAT, message.data, _Delivery)
-                self._sieve.hear(join([receipts], RECEIPT))
+                self._sieve.hear(require_fields(receipts, RECEIPT))
                 (self._owing.add if has_more else self._owing.discard)(sender)
                 self._heard.set()
                 if not self._bus.slow:  # or more would come over a link that is full
@@ -74,6 +83,7 @@ class Courier:
         more = max(int(own.max(initial=-1)) + 1 - len(self._others), 0)
         others = self._others = np.pad(self._others, (0, more), constant_values=_NOBODY)
         for report in reports:
+            self._older[report.ingest] = report.time is None
             if report.ingest != self._ingest and report.attached is not None:
                 others[others == report.ingest] = _NOBODY
                 bits = np.unpackbits(report.attached)
@@ -101,14 +111,16 @@ class Courier:
         while unsent and unsent[0][0] > now() - 60 * KEPT_MINUTES:
             parts = _oldest(unsent) if answers else []
             delivery = _Delivery(self._ingest, join(parts, RECEIPT), len(parts) < len(unsent))
-            if answers := await self._hand_over(node, pack(_FORMAT, delivery)):
+            if answers := await self._hand_over(node, delivery):
                 for _ in parts:
                     unsent.popleft()
         if self._unsent.pop(node):
             self._others[self._others == node] = _NOBODY
 
-    async def _hand_over(self, node: int, data: bytes) -> bool:
-        subject, wait_s = _SUBJECT.format(node), _ANSWER_S + self._bus.round_trip_s
+    async def _hand_over(self, node: int, delivery: _Delivery) -> bool:
+        kind = UNDATED_RECEIPT if self._older[node] else RECEIPT
+        data = pack(_FORMAT, delivery._replace(receipts=require_fields(delivery.receipts, kind)))
+        subject, wait_s = _SUBJECTS[kind].format(node), _ANSWER_S + self._bus.round_trip_s
         try:
             await self._bus.request(subject, data, wait_s, at=self._machine_of(node))
         except TimeoutError:

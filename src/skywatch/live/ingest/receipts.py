@@ -2,7 +2,8 @@
 
 A receiver's connections all carry one stream. A *receipt* names some consecutive receptions by the
 key of the first, their number, and the sum of their keys. It is made only after their commit, so
-whoever finds the same run in its own connection may drop it. See journal/second-copies.md.
+whoever finds the same run in its own connection may drop it, unless its own came well before.
+See journal/second-copies.md.
 """
 
 from typing import Final, NamedTuple
@@ -18,12 +19,12 @@ from skywatch.core.intake.records import CLOCKED, EXCESS, TURN
 KEPT_MINUTES: Final = 12
 """For a node that is cut off, and at least as long by that node, until its backlog gets to them."""
 MOST_KEPT: Final = 8_000_000
-"""Receipts (400 MB) that have yet to find their runs."""
+"""Receipts (540 MB) that have yet to find their runs."""
 
 UNWELL, SECOND, FIRST = range(1, 4)
 """The rank of a receipt's maker for its receiver. A node waits only for a higher one."""
 
-RECEIPT = np.dtype(
+UNDATED_RECEIPT = np.dtype(
     [
         ("key", "i8"),
         ("sum", "i8"),
@@ -34,10 +35,13 @@ RECEIPT = np.dtype(
     ],
     align=True,
 )
+RECEIPT = np.dtype([*UNDATED_RECEIPT.descr, ("time", "f8")], align=True)
+"""With its run's mean server time, or 0 from an older node."""
 
 _KEY_BITS: Final = (1 << 62) - 1  # the compiler assumes that no sum overflows
 _LONGEST_RUN: Final = 4096
 _BREAK_S: Final = 1.0  # an entry's old receptions and its live ones are no run
+_SOONER_S: Final = 1.0  # a run that came so much sooner here is kept, for its first server times
 _SMALLEST_TABLE: Final = 1 << 12
 
 
@@ -120,10 +124,11 @@ def _make(receptions: Array, wanted: Array, latest: Array, receipts: Array) -> i
         if not goes_on or receipts[place].count == _LONGEST_RUN:
             place, new, count = count, receipts[count], count + 1
             new.key, new.receiver = key, copy.receiver
-            new.sum = new.count = new.rank = new.age = 0
+            new.sum = new.count = new.rank = new.age = new.time = 0
         receipt = receipts[place]
         receipt.sum = (receipt.sum + key) & _KEY_BITS
         receipt.count += 1
+        receipt.time += (copy.server_time - receipt.time) / receipt.count
         receipt.rank |= copy.flags
         latest[copy.receiver, 0], latest[copy.receiver, 1] = row, place
     return count
@@ -140,7 +145,9 @@ def _match(receptions: Array, table: Array, ranks: Array, begun: Array) -> None:
         if after > end:
             begun[row:end], row = True, end
         elif after > row and _sum_of(receptions[row:after]) == receipt.sum:
-            ranks[row:after], receipt.count, row = receipt.rank, 0, after
+            if _mean_time(receptions[row:after]) > receipt.time - _SOONER_S:
+                ranks[row:after] = receipt.rank
+            receipt.count, row = 0, after
         else:
             row += 1
 
@@ -162,6 +169,14 @@ def _sum_of(run: Array) -> int:
     for copy in run:
         total = (total + _key_of(copy)) & _KEY_BITS
     return total
+
+
+@inner
+def _mean_time(run: Array) -> float:
+    total = 0.0
+    for copy in run:
+        total += copy.server_time
+    return total / len(run)
 
 
 @inner
