@@ -45,3 +45,5 @@ Merging a million rows of counterless pairs took 3.5 s on one core, from about 2
 - **Aligning several aircraft of an incomplete stream together,** and pairing what was left within each sweep. Drops doubled, from 756 to 1,469.
 - **A small reward for every pair while both connections exist.** Streams that run in circles then took the longest line-up, and a first version dropped twice as many as the old code. A tie now goes to the shorter.
 - **Pairing any bytes that each stream has once.** On lines that leave frames out, a wobbling aircraft lost up to 4 of 1,200.
+- **Asking that rows out of line came 2.5 s after both connections opened.** A new connection that had its frames in another order then doubled its first. An aircraft that never repeats its bytes is now paired by time alone.
+  On 400 further seeds, with four more plans of gaps and brief connections, 9,272 dropped and 256,151 doubled at 52931e26 became 3,094 and 17,276, of 3.9 million.

@@ -13,7 +13,6 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | late | `delayed` lasted 21.3 s after a storage outage, where 20 is promised. Why all three standbys take over after one is not known either. | [second copies](second-copies.md); [cheap lateness](cheap-lateness.md) |
 | misdated | 31 of 51,400 verdicts were over 1 s out, and up to 24 s. | a run with healing, a removal and a restore |
 | status | After several whole restarts, statuses said on time for about 1 s while verdicts 48 s old arrived. | |
-| judged twice | Replay attacks on slow feeds with no counters had 68 messages judged twice, where 63459941 had 1. Unjudged ones fell from 558 to 1. | `score` |
 | late | A frozen aircraft's repeat came promptly, with a counter, and was judged only when a stalled copy came 9 s later. | a run with uneven feeders, at 52931e26 |
 | late | A data centre froze as a `reshard` ended, and verdicts waited up to 14.9 s, under `delayed`. | the same check |
 | false incident | An aircraft that up to two receivers heard seemed to drift 700 m, where clocks were failing every few minutes. It was unconfirmed. | `poor-coast`, seed 97007, at 52931e26 |

@@ -41,6 +41,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
+- [replay-on-slow-feeds-judged-twice](replay-on-slow-feeds-judged-twice.md): Beside replay attacks, slow feeds with no counters get messages judged twice
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for a day is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late

@@ -192,8 +192,8 @@ class FailingOver(Pipeline):
         self._calibrator.resume(now, now)
 
 
-def run(mixture):
-    world = world_of(mixture)
+def run(mixture, world=None):
+    world = world or world_of(mixture)
     batches, pipeline, outcomes = batches_of(world, mixture), FailingOver(world.model), []
     for tick, (batch, now) in enumerate(zip(batches, world.times, strict=True)):
         if mixture.failover and tick == 600:

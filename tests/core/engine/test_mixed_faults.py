@@ -1,8 +1,11 @@
 """Worlds of mixed faults, each of which broke the promises that are named beside it."""
 
+from dataclasses import replace
+
 import pytest
 
-from tests.core.engine.mixtures import WRONG, Mixture, draw, run
+from tests.core.engine.mixtures import SKY, WRONG, Mixture, draw, run
+from tests.core.engine.worlds import World, replaying
 
 EXACT = "short", "twice", "spare repeat", "order", "after_seq", "false alert"
 ALWAYS = "by counter", "postdated"
@@ -53,3 +56,12 @@ def still(bug, seed, promise):
 def test_mixed_faults_break_no_promise(mixture, promises):
     db = run(mixture)
     assert [name for name in (*promises, *ALWAYS) if db.sql(WRONG[name]).fetchall()] == []
+
+
+@pytest.mark.xfail(reason="replay-on-slow-feeds-judged-twice", strict=True, raises=AssertionError)
+def test_beside_replays_slow_feeds_with_no_counters_get_nothing_judged_twice():
+    calm = replace(SKY, slow_fixes=0, attacks_per_minute=0, mishaps_per_hour=0)
+    world = replaying(World(replace(calm, seed=32, world_seed=32, receivers=8, aircraft=24)), 60)
+    world.frames["clock"] = 0
+    db = run(Mixture(32, "stalled", 0, 20.0, 0, "missing", "moving", False, False), world)
+    assert db.sql(WRONG["twice"]).fetchall() == []

@@ -54,7 +54,7 @@ class World:
 
 def repeating(world, offsets_km):
     """From 30 s on, every other aircraft claims these offsets from where it then was."""
-    messages, frames, rng = world.messages, world.frames, np.random.default_rng(0)
+    messages, rng = world.messages, np.random.default_rng(0)
     bodies, begun = messages["body"].copy(), messages["time"] > START + 30
     for flight in np.unique(messages["flight"][begun])[::2]:
         rows = np.flatnonzero(begun & (messages["flight"] == flight))
@@ -64,6 +64,24 @@ def repeating(world, offsets_km):
             messages["body"][row] = position_body(
                 11, lat + north / 111, lon + east / 72, alt_m, odd
             )
+    return _as_claimed(world, bodies)
+
+
+def replaying(world, lap):
+    """From 55 s on, every other aircraft sends its last `lap` messages again and again."""
+    messages, bodies = world.messages, world.messages["body"].copy()
+    for flight in np.unique(messages["flight"])[::2]:
+        rows = np.flatnonzero(messages["flight"] == flight)
+        honest, replayed = np.split(rows, [np.sum(messages["time"][rows] < START + 55)])
+        if len(honest) >= lap:
+            messages["body"][replayed] = np.resize(bodies[honest[-lap:]], len(replayed))
+            messages["error_m"][replayed] = np.inf
+    return _as_claimed(world, bodies)
+
+
+def _as_claimed(world, bodies):
+    """Gives the frames from 30 s on their messages' new bytes, in place of these."""
+    messages, frames, begun = world.messages, world.frames, world.messages["time"] > START + 30
     originals = zip(messages["head"].tolist(), bodies.tolist(), strict=True)
     rows = {(head << 56 | body).to_bytes(11): row for row, (head, body) in enumerate(originals)}
     for row, (head, body) in enumerate(

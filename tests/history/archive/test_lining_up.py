@@ -9,7 +9,7 @@ from skywatch.core.intake.records import BACKLOG
 from skywatch.history.archive import recording
 from skywatch.history.archive.heard import NAMED, Heard
 from skywatch.history.archive.twins import once
-from tests.history.archive.test_stamps import heard, stamped
+from tests.history.archive.test_stamps import flying, heard, stamped
 
 UNNAMED = np.zeros(0, np.int64)
 
@@ -75,6 +75,16 @@ def test_none_is_dropped_and_only_lines_that_leave_frames_out_have_a_spare_row(n
 @pytest.mark.xfail(reason="sparse-streams-misexported", strict=True, raises=AssertionError)
 def test_a_lone_frozen_aircraft_loses_nothing_in_a_redial_onto_a_faster_path():
     assert not any(errors([Line(0, 20, 2), Line(20)], 1, 0.0, seed)[0] for seed in range(200))
+
+
+def test_a_new_connection_that_has_frames_in_another_order_doubles_no_flying_aircraft():
+    random = np.random.default_rng(0)
+    old, new = flying(), flying()[100:]
+    new["connection"] = 1
+    new["server_time"] += random.random(len(new))
+    rows = np.concatenate([stamped(old), stamped(np.sort(new, order="server_time"))])
+    rows["id"] = range(len(rows))
+    assert len(once(rows, UNNAMED)) == len(old)
 
 
 def test_a_large_export_keeps_a_receivers_streams_whole_and_the_named_ids(tmp_path, monkeypatch):

@@ -33,6 +33,7 @@ _AT_ONCE_S: Final = 0.15  # two nodes' sweeps
 _SLIP_S: Final = 0.7  # less than from one sending of any bytes to the next
 _MOST_TRIED, _HOPELESS = 64, 45.0  # line-ups at a time, and how far one may trail the best
 _FIRST_ROWS: Final = 4  # of a stream, which are tried against every equal row
+_MOVING: Final = 16  # rows with no repeat show that an aircraft neither wobbles nor is frozen
 _NONE: Final = -1
 
 
@@ -41,6 +42,8 @@ class _Stream(NamedTuple):
     by_key: Array  # the places of its rows, by key and then in order
     keys: Array  # in that order
     times: Array
+    began: float  # minus infinity if with an undated backlog
+    ended: float
 
 
 class _Pair(NamedTuple):
@@ -62,6 +65,8 @@ def receptions_of(rows: Array) -> Array:
     for own in _split(streamed, streamed["source"]):
         slower_s = _SLOWER_S
         for old, new in _neighbours([_indexed(each) for each in _split(own, own["stream"])]):
+            if new.began > old.ended + slower_s:
+                continue
             ones, others = _twins(old, new, slower_s)
             ones, others = old.rows.take(ones), new.rows.take(others)
             _unite(ones["place"].copy(), others["place"].copy(), given, roots, rings)
@@ -76,7 +81,8 @@ def _split(rows: Array, by: Array) -> list[Array]:
 
 def _indexed(rows: Array) -> _Stream:
     order = np.argsort(rows["key"], kind="stable")
-    return _Stream(rows, order, rows["key"][order], rows["sent"][order])
+    began, ended = rows["opened"][0] if rows["dated"][0] else -np.inf, rows["came"][-1]
+    return _Stream(rows, order, rows["key"][order], rows["sent"][order], began, ended)
 
 
 def _neighbours(streams: list[_Stream]) -> Iterator[tuple[_Stream, _Stream]]:
@@ -109,11 +115,9 @@ def _unite(ones: Array, others: Array, rows: Array, roots: Array, rings: Array) 
 
 def _twins(old: _Stream, new: _Stream, slower_s: float) -> tuple[Array, Array]:
     """Their places in each."""
-    twins, first = np.full(len(new.rows), _NONE), new.rows[0]
-    if not (first["dated"] and first["opened"] > old.rows["came"][-1] + slower_s):
-        _line_up(old, new, slower_s, twins)
-    if (twins != _NONE).any():
-        _add_strays(old, new, twins)
+    twins = np.full(len(new.rows), _NONE)
+    _line_up(old, new, slower_s, twins)
+    _add_strays(old, new, twins)
     return twins[twins != _NONE], np.flatnonzero(twins != _NONE)
 
 
@@ -236,18 +240,27 @@ def _evidence(one: Record, other: Record, rows: int) -> float:
 @jit
 def _add_strays(old: _Stream, new: _Stream, twins: Array) -> None:
     """Sure twins that are out of line, as when a relay sends its spool late."""
-    taken = np.zeros(len(old.rows), np.bool_)
+    taken, lined = np.zeros(len(old.rows), np.bool_), (twins != _NONE).any()
     taken[twins[twins != _NONE]] = True
     for place in np.flatnonzero(twins == _NONE):
         row = new.rows[place]
         start, end = _equals(old, row)
         for twin in old.by_key[start:end]:
             other = old.rows[twin]
-            sure = _stamps_tell(other, row) or _never_repeats(other, row)
-            sure |= other.only and row.only and _came_at_once(other, row)
-            if sure and not taken[twin] and _are_owed(other, row) and _are_near(other.sent, row):
+            if not taken[twin] and _are_near(other.sent, row) and _are_sure(other, row, lined):
                 twins[place], taken[twin] = twin, True
                 break
+
+
+@inner
+def _are_sure(one: Record, other: Record, lined: bool) -> bool:
+    """Whether equal rows are twins in any order. `lined` if their streams have others."""
+    near = one.dated and other.dated and abs(one.sent - other.sent) <= LIVE_S
+    if near and _never_repeats(one, other) and max(one.fixes, other.fixes) >= _MOVING:
+        return True
+    sure = _stamps_tell(one, other) or _never_repeats(one, other)
+    sure |= one.only and other.only and _came_at_once(one, other)
+    return lined and sure and _are_owed(one, other)
 
 
 @inner
