@@ -16,3 +16,4 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | late | A frozen aircraft's repeat came promptly, with a counter, and was judged only when a stalled copy came 9 s later. | a run with uneven feeders, at 52931e26 |
 | late | A data centre froze as a `reshard` ended, and verdicts waited up to 14.9 s, under `delayed`. | the same check |
 | false incident | An aircraft that up to two receivers heard seemed to drift 700 m, where clocks were failing every few minutes. It was unconfirmed. | `poor-coast`, seed 97007, at 52931e26 |
+| stop, perhaps | A machine that is added during a rotation may be given the storage password that is about to be refused. | by reading `cli/machines.py`; one run did not show it |

@@ -263,6 +263,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [leak-cure-holds-webhooks](leak-cure-holds-webhooks.md): The runbook's cure for a leaked folder left every webhook silent
 - [level-spoof-blamed-on-altitude](level-spoof-blamed-on-altitude.md): A level spoof was confirmed as a false altitude
 - [level-spread-is-nan](level-spread-is-nan.md): A receiver's learned spread of levels was NaN
+- [lifted-retention-thins-store](lifted-retention-thins-store.md): A retention that was lifted during a store's outage still thinned a segment
 - [limit-as-text-wrong-cause](limit-as-text-wrong-cause.md): A limit written as text was refused as out of range
 - [limit-change-rewrites-verdicts](limit-change-rewrites-verdicts.md): A change of limit rewrote verdicts
 - [limit-ignored-in-evidence](limit-ignored-in-evidence.md): Evidence and replay ignored the operator's limit

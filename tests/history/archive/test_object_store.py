@@ -203,6 +203,21 @@ def test_the_retention_thins_the_stores_segments(run, store):
     run(story)
 
 
+def test_a_retention_that_is_lifted_while_the_store_is_down_thins_nothing(run, store):
+    async def story(rig):
+        configure(rig, object_store=DURABLE, retention_days=1)
+        await asyncio.sleep(300)
+        store.fault, rig.skipped_s = "down", 3 * 86_400
+        await asyncio.sleep(100)
+        configure(rig, retention_days=None)
+        store.fault = None
+        await asyncio.sleep(200)
+        bucket = Bucket.at(PLACE, "test")
+        assert not any(bucket.manifest(bucket.name_of(s)).thinned for s in rig.segments()[:4])
+
+    run(story)
+
+
 def test_a_backup_in_a_store_survives_a_failed_run_and_is_mended(run, store, tmp_path):
     async def back_up(rig, recheck=False):
         with updating(PLACE, tmp_path, recheck) as backup:

@@ -52,6 +52,10 @@ class _Progress(msgspec.Struct):
     lost: set[int] = set()  # found damaged there, with no copy to mend them from
 
 
+class _NoLongerExpired(Exception):
+    """The retention was lengthened while a segment waited for the store."""
+
+
 class Uploader:
     def __init__(self, node: Node, folder: Folder, catalogue: Catalogue, backlog: Backlog) -> None:
         self._node, self._catalogue, self._backlog = node, catalogue, backlog
@@ -174,12 +178,11 @@ class Uploader:
     async def _thin(self) -> None:
         expiry = Expiry(self._node, self._catalogue, self._backlog)
         while True:
-            number, anchor = self._progress.thinned + 1, None
-            if number <= self._progress.stored:
-                anchor = await expiry.anchor_after(number)
-            if anchor:
-                await self._thin_one(await self._catalogue.get(number), anchor)
-                self._progress.thinned = number
+            number = self._progress.thinned + 1
+            if number <= self._progress.stored and await expiry.anchor_after(number):
+                with contextlib.suppress(_NoLongerExpired):
+                    await self._thin_one(number, expiry)
+                    self._progress.thinned = number
             else:
                 await asyncio.sleep(4 * _LOOK_S)
 
@@ -189,12 +192,15 @@ class Uploader:
 
         return Thinner(self._node, self._catalogue, self._sources)
 
-    async def _thin_one(self, segment: Segment, anchor: Segment) -> None:
+    async def _thin_one(self, number: int, expiry: Expiry) -> None:
         async def thin(segment: Segment, bucket: Bucket) -> None:
+            if not (anchor := await expiry.anchor_after(number)):
+                self._troubles.pop(number, None)
+                raise _NoLongerExpired
             manifest, files = await self._thinner.thin(segment, anchor)
             await in_thread(put, bucket, bucket.name_of(segment), manifest, files.__getitem__)
 
-        await self._see_to(segment.number, lambda manifest: manifest.has_expired, thin)
+        await self._see_to(number, lambda manifest: manifest.has_expired, thin)
 
     async def _see_to(
         self,
