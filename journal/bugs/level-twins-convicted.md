@@ -26,6 +26,24 @@ receptions differ only in the heights from those of `test_without_clocks_a_jump_
 
 Both worlds also have a test of "no incident", which is expected to fail.
 
+## Twins that appear at once
+
+Those worlds' twins came slowly into hearing. Where one starts to send in mid-air, 39 of 4,500 addresses had an incident. We read eleven, and in each the first aircraft was still heard,
+but outvoted. So their receptions were not those of a plain jump.
+
+**Fix,** `_flies_on` in `jumps.py`. While the old track is still heard, its size alone convicts a jump only if one of that track's three latest hearers has left it for the new place.
+Two feeders that keep a track going cannot stop the third from going over.
+
+| fresh seeds | before | now |
+| --- | --- | --- |
+| incidents on 3,150 such addresses: 5 to 20 receivers, prompt, batched or slow | 21 | 15 |
+| 660 jumps alerted, on 3 to 14 receivers | 650 | 650 |
+| 360 jumps alerted, while two feeders keep the old track going | 351 | 350 |
+
+We traced two that are left. In both, a receiver that heard both aircraft had missed the first for a few beats.
+
+Tests: the last two in tests/core/engine/test_broken_tracks.py.
+
 ## Signal levels, tried and undone
 
 A spoof moves the claim and not the aircraft, so each receiver should go on hearing it as loudly. d29cfaaf compared the old track's last tally with the first messages after the jump, and excused the jump if most levels had changed.

@@ -305,3 +305,18 @@ def test_a_twin_that_was_outvoted_has_not_jumped_when_the_crowd_goes_over_to_it(
     stage.fly(10.25, 20, other, other, [0, 1], **how).fly(20.25, 40, other, other, range(4), **how)
     stage.run()
     assert not stage.incidents
+
+
+@pytest.mark.parametrize("twins_hearers", [range(4), [0, 1, 5]])
+def test_nor_has_an_aircraft_that_its_twin_outvotes_while_its_hearers_stay(twins_hearers):
+    stage, other = Stage().fly(0, 40, by=[0, 1], clocked=False), passing_by(40, 30)
+    stage.fly(20.25, 40, other, other, twins_hearers, clocked=False).run()
+    assert not stage.incidents
+
+
+@pytest.mark.parametrize("feeders", [[0, 1], [1, 2], [6, 7]])
+def test_two_feeders_that_keep_the_old_track_going_hide_no_jump_without_counters(feeders):
+    honest, how = [each for each in range(5) if each not in feeders], {"clocked": False}
+    stage = Stage().fly(0, 20, by=range(5), **how).fly(20.25, 40, by=feeders, **how)
+    stage.fly(20, 40, partial(cruise, north_km=30), by=honest, **how).run()
+    assert [change.issued - T0 < 25 for change in opened(stage)] == [True]

@@ -25,7 +25,7 @@ from skywatch.core.engine.judging.records import Aircraft, Sky, Track
 from skywatch.core.engine.judging.timing import growth, honest, rivals, truth, window
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.sequencing.context import Feed
-from skywatch.core.engine.sequencing.dating import is_well_dated
+from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S, is_well_dated
 from skywatch.core.engine.sequencing.grouping import gather
 from skywatch.core.engine.sequencing.position import cpr, motion
 from skywatch.core.engine.sequencing.position.tracks import (
@@ -232,6 +232,18 @@ def _kept_hearers(old: Track, copies: Rows[Copy]) -> int:
 
 
 @inner
+def _flies_on(old: Track, new: Track, kept: int) -> bool:
+    """Whether the old track is still heard, though outvoted, and has lost no hearer to the new.
+
+    Two feeders can keep a track going, but not stop its third hearer from going over.
+    """
+    stayed = 0
+    for seat, time in enumerate(old.crowd.times):
+        stayed |= (time > new.began + LONGEST_BATCH_S) << seat
+    return stayed != 0 and kept & ~stayed == 0
+
+
+@inner
 def _are_two(bits: int) -> bool:
     return bits & (bits - 1) != 0
 
@@ -246,7 +258,7 @@ def _is_one_flight(aircraft: Aircraft, old: Track, new: Track, message: Message,
     gap_s = new.began - old.motion.time
     flickering = kinematics.is_flickering(old, message.claim.time)
     witnessed = new.corroborated + flickering >= 2
-    if new.leap_m < _PLAIN_LEAP_M or not witnessed or gap_s < 0.0:
+    if new.leap_m < _PLAIN_LEAP_M or not witnessed or gap_s < 0.0 or _flies_on(old, new, kept):
         return False
     ahead = kinematics.cosine_ahead(old, new)
     paced = (1 if message.clocked else OUTLAST_GLITCH) + _BEHIND * (ahead < -_IN_LINE)
