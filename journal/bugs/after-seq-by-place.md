@@ -1,6 +1,6 @@
 # A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 
-Open for an undated message's `time`. Found by an independent simulator: a lone late message at either end of a 2 km spoof had an `after_seq` 8 to 14 too low, and a `time` up to 11 s out.
+Open for undated messages. Found by an independent simulator: a lone late message at either end of a 2 km spoof had an `after_seq` 8 to 14 too low, and a `time` up to 11 s out.
 
 **Cause.** `hindsight.find_gap` let a message's place overrule its time. Such a spoof claims each place twice, and the wrong pass was taken.
 
@@ -31,3 +31,7 @@ Its position and its `clean` stay. A `clean` is safe in both worlds, as its reso
 Tests: tests/core/engine/test_guesses.py stages both worlds. It also lets at most 3% of a retraced path's undated messages be dated over 3 s early, a bound that was set after seeing 26 of 994.
 
 **Still open.** An expected failure beside that test allows no message over 3 s early. The two worlds cover only a backlog that begins after the step back, and nothing shows that all of these are such.
+They are not: of 81 on seeds 0 to 2, 20 came before their stream showed any step back, 42 after one of under 0.75 s, and 19 after a plain one.
+
+**A claim can step ahead too.** It then lands in a later gap, and its `after_seq` is too high. Seeds 2 to 9 had 5 wrong of 350 told, four of them from a claim that was ahead. A second expected failure stages it.
+Tried: null for every undated message. Three cases of test_late.py then fail, which ask for one. Untried: null also if an *earlier* gap has room.

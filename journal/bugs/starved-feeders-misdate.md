@@ -97,8 +97,20 @@ Tests: tests/core/intake/test_long_queues.py, and tests/core/engine/test_starved
 
 | seed | what happens | untried cure |
 | --- | --- | --- |
-| 2166 | Every feed is stalled, and single counters step. The whole group's level rises by 17.7 s, and 1,818 are misdated. Why its bounds were lost is untraced. | Let a counter that is upset by another's step keep its bound until a tie breaks. |
+| 2166 | Every feed is stalled, and one counter steps by 13.8 s. `ties._share_step` takes the others' queues for the same move, and upsets them all. The level rises by 17.7 s, and 1,818 are misdated. | See below. |
 | 2076 | All step back near a failover, and redials recall old floors: 855. | Tell a floor as soon as it moves. |
 | 2128 | Feeds with no counter swing faster than their delays are learned: 710. | Date them by place. |
 | 2190 | Calibrated lines that a step has voided still prove an order, for a second. | Ask no line of a copy whose floor has moved. |
 | 2139 | Arrivals and proofs among waiting messages form a cycle. `fix_time` then backdates the winner, which proves the wrong order. | Number none while one that came sooner waits without a proof. |
+
+Two more are untraced. In both, all counters step and feeders redial: 4317 has 70 against both orders and 122 judged twice, and 4225 has 1,591 misdated.
+
+**A queue is no share in a step.** If a feed's queue was already longer than the step, its move can be measured from that queue. This was measured, and is not in the product. Each cell is without; with.
+
+| worlds | misdated | wrong `after_seq` | against one counter | clean | alerted |
+| --- | --- | --- | --- | --- | --- |
+| 2166 | 1,819; 31 | 0; 0 | 0; 0 | 2,421; 2,373 | 16; 13 |
+| 39 with steps and repeats, from seed 4001 | 2,645; 2,373 | 11; 0 | 1; 1 | 139,202; 138,917 | 541; 541 |
+| 70 fresh ones with steps and lags, from 5001 | 3,678; 1,283 | 6; 5 | 15; 2 | 290,816; 290,783 | 616; 616 |
+
+Sharing no step through an aircraft that repeats its bytes cured 4016 too, but left 1,767 in 2166. Seed 4016 is in test_mixed_faults.py.

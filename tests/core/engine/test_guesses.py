@@ -76,6 +76,12 @@ def test_an_undated_backlog_that_begins_with_a_step_back_gets_no_wrong_after_seq
     assert {verdict["after_seq"] for verdict in late(without_counters(stage).run())} <= {42, None}
 
 
+@pytest.mark.xfail(reason="after-seq-by-place", strict=True, raises=AssertionError)
+def test_an_undated_claim_from_ahead_gets_no_wrong_after_seq():
+    stage = undated_backlog([(22, 30), (23, 31)]).fly(25, 26, by=[0, 1], clocked=False)
+    assert {verdict["after_seq"] for verdict in late(without_counters(stage).run())} <= {40, None}
+
+
 @pytest.mark.parametrize(("how", "told"), [("counted", 0.99), ("slow", 0.7)])
 def test_a_straight_flights_late_messages_are_still_placed(how, told):
     counts = thinly_heard(0, straight, how)

@@ -44,6 +44,7 @@ def still(bug, seed, promise):
         pytest.param(draw(1056), ["misdated"], marks=STARVED, id="and their first seconds"),
         pytest.param(draw(1017), ["order"], id="a step that passes for a short lag"),
         pytest.param(draw(1127), ["order", "after_seq"], id="a step in a queue"),
+        pytest.param(draw(4016), ["after_seq"], marks=STARVED, id="a queue is no share in a step"),
         pytest.param(draw(1188), ["order"], id="some intakes miss the step"),
         pytest.param(draw(1016), ["after_seq"], id="old first frames"),
         pytest.param(draw(1180), ["after_seq"], id="a zero dates the second copy"),
