@@ -19,5 +19,6 @@ Only the stated radius is widened. The place stays, and so does the radius by wh
 | none, among 30 receivers | 50 |
 
 We feared for area events, which compare offsets by their radii. Five worlds with no counters grouped all 183 incidents as before, with up to three more alerts each to rename one.
+Those all began in a burst, which misled us. Another test had aircraft jump alike 12 s apart, and only 4 of 24 were in an event. Now an offset that the alert's own measure bears out is compared sharply, and all 24 are again.
 
 Tests: the last of tests/core/engine/test_true_position.py, and `test_the_radius_holds_an_aircraft_whose_claim_crept_before_it_jumped` in tests/core/engine/test_jump_and_clock.py.

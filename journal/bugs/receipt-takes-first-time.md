@@ -11,6 +11,6 @@ Found by an independent check of the promises. In two loaded runs with uneven fe
 | No receipt for a late run | Every run is late in an overload, which would then double the logs. And a path that is steadily slow shows no lag. |
 | Keep any run that came sooner | Half of all live runs do, by a fraction of a tick. |
 
-So a `server_time` can still be about a second after the first. **Cost.** A receipt takes 32 bytes, and took 24.
+The first of those runs now has none, by a check that allows 1.5 s. A `server_time` can still be about a second after the first. **Cost.** A receipt takes 32 bytes, and took 24.
 
 Tests: the last three of tests/live/ingest/test_second_copies.py.

@@ -218,6 +218,14 @@ def test_a_few_aircraft_that_are_dragged_one_way_are_one_event():
     assert None not in run.events() and len(set(run.events())) == 1
 
 
+def test_so_are_a_few_that_jump_alike_from_tracks_that_were_only_coarsely_checked():
+    run = Run()
+    for n, opened in enumerate(ring(3, "opened")):
+        claim = {"lat": opened.true_lat + 1, "lon": opened.true_lon}
+        run.at(25 * n, replace(opened, **claim, true_radius_km=50.0, largest_offset_km=110.5))
+    assert None not in run.events() and len(set(run.events())) == 1
+
+
 @pytest.mark.parametrize(("apart_s", "events"), [(0.1, 1), (2, 0)])
 def test_a_few_aircraft_far_apart_are_one_event_if_they_froze_in_one_instant(apart_s, events):
     run = Run()

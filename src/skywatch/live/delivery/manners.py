@@ -30,6 +30,7 @@ LARGE: Final = 8
 
 _RADIANS, _TIMES, _SLACK_KM = 0.15, 1.3, 0.5  # by which the offsets of one attack may differ
 _MISSES = 4.0  # times the usual miss, where an event has enough members to show that
+_SHARP = 1 / 16  # of an offset
 _STOPPED = EVIDENCE[Reason.FROZEN].finding
 
 
@@ -116,6 +117,11 @@ class _Offsets:
         self.heard = points([*map(heard, alerts)])
         self.radius_km = np.array([each.true_radius_km for each in alerts], float)
         self.shifts, self.km = shifts(self.claims, self.heard), length(self.claims - self.heard)
+        # A measured jump gives the offset sharply, however vague the place that it left.
+        measured_km = np.array([each.largest_offset_km for each in alerts], float)
+        sharp_km = _SHARP * self.km
+        is_sharp = (self.km > CREEP_KM) & (abs(measured_km - self.km) <= sharp_km)
+        self.radius_km = np.where(is_sharp, np.minimum(self.radius_km, sharp_km), self.radius_km)
         self.is_placed = self.radius_km < self.km
 
 
