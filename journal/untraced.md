@@ -17,3 +17,4 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | late | A data centre froze as a `reshard` ended, and verdicts waited up to 14.9 s, under `delayed`. | the same check |
 | false incident | An aircraft that up to two receivers heard seemed to drift 700 m, where clocks were failing every few minutes. It was unconfirmed. | `poor-coast`, seed 97007, at 52931e26 |
 | stop, perhaps | A machine that is added during a rotation may be given the storage password that is about to be refused. | by reading `cli/machines.py`; one run did not show it |
+| several, once each | In four runs with 816,000 messages, bursting feeders and starved scorers: a pair against both orders, an old verdict that stood 0.2 s without `lost`, and a late verdict that broke "sent where heard". Before any fault, repeated bytes had a spare late verdict. | [a build with a smaller pace](bugs/never-catches-up.md#three-other-paces), seeds 4401 and 4402 |

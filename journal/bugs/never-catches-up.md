@@ -36,9 +36,34 @@ The first two runs were overloaded again after the repair, feeders and all, by c
 With every shard about 1.1 s behind, backlogs get the least pace, so 11 million receptions waited, and 10% of verdicts were late, by up to 164 s. It did catch up, 245 s after the repair.
 It also broke [promises about the record](../losing-a-data-centre.md#with-too-few-cores), which are untraced. With 16 cores, all eighteen losses of a data centre had caught up within 52 s.
 The pace now leaves out distance and the slowest shards, and a late shard no longer slows other machines: see [making lateness cheap](../cheap-lateness.md#why-world-did-not-get-over-its-repair).
-Not tried: taking a backlog as live when every log has one.
 
 Since those runs, ingest [drops second copies](../second-copies.md) before the log, a backlog's too, at a rate that does not depend on the shards. They have not been repeated.
 At [`world`](../world-runs.md#the-second-visit), a returned data centre's backlogs were then recorded in 440 s. An ingest node on a starved host had not caught up after ten minutes.
 
-Its promise is an expected failure in tests/faults/gating.py, but the small worlds of CI do not show the bug.
+## Three other paces
+
+We added queues and a link to the closed loop of tests/live/ingest/test_headroom.py. With every feeder late for three minutes, and input taking 1.4 s to reach the shard, 9.2 million receptions waited while the shard had time to spare.
+That is much like the run above. Each cell has the shard's longest lag, and before it the most receptions that waited, where the rules differ in that.
+
+| scene | as it is | the most pace, if every log has a backlog | distance may rise during a backlog | never less in an entry than is usual |
+| --- | --- | --- | --- | --- |
+| all feeders late; 1.4 s on the way | 9.2 million; 1.5 s | none; 1.6 s | 0.1 million; 1.6 s | none; 1.5 s |
+| the same, with 2.5 s | 9.2 million; 2.6 s | none; 2.7 s | 9.2 million; 2.6 s | none; 2.6 s |
+| all feeders late; the engine manages two thirds | 3.7 million; 3.3 s | none; 61 s | 3.7 million; 3.3 s | none; 61 s |
+| four logs each hold 3 million | 1.0 s | 46 s | 1.0 s | 1.0 s |
+| the same, on a narrow link | 2.1 s | 97 s | 4.1 s | 2.1 s |
+| one holds that, and its feeders have moved; a narrow link | 3.2 s | 3.2 s | 3.5 s | 11 s |
+
+Each cures the first scene, and delays live traffic in another. The last seemed best, so we built it into the recorder, for only as long as late receptions keep coming.
+It ran on `medium`, with `OLD_RECEPTIONS` cut from 7,000 to 300 to stand for peak. For a minute, the feeders ran one second in nine. Each pair of clusters ran once, side by side on five cores.
+
+| scorers meanwhile | longest wait, s | `delayed` after the repair, s | late verdicts |
+| --- | --- | --- | --- |
+| stopped for 1.3 s at a time (seed 4401) | 44, and with it 35 | 31, and 26 | 57,344, and 57,064 |
+| on a third of their processor time (4402) | 61, and 50 | 49, and 37 | 55,771, and 56,886 |
+
+Nothing went unrecorded. We had expected the backlog to vanish, but in the first pair a node's longest only fell from 193,000 to 160,000. These feeders deliver in bursts, and the rule lapses between them.
+**It was not kept.** The promised 20 s is still missed, an overloaded shard would fall behind for prompt feeders too, and it was not run at peak.
+
+**Tests.** `test_feeders_that_all_run_late_are_recorded_as_fast_as_before` in tests/live/ingest/test_headroom.py is expected to fail with a late shard, and passed with that rule.
+The promise is an expected failure in tests/faults/gating.py too, but the small worlds of CI do not show the bug.

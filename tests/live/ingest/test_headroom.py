@@ -5,12 +5,13 @@ from collections import deque
 import numpy as np
 import pytest
 
-from skywatch.core.intake.records import empty_batch
+from skywatch.core.intake.records import BACKLOG, empty_batch
 from skywatch.formats.tick import Consumed
 from skywatch.live.ingest.headroom import LEAST_PACE, MOST_PACE, Headroom, Headway
 from skywatch.live.ingest.recorder import OLD_RECEPTIONS
 from skywatch.live.scoring.pacer import Pacer, Slice
 from skywatch.storage.log import Inbox, Message
+from tests.live.ingest.test_recorder import Log, batch_of
 
 LOGS, LIVE = 4, 60_000  # receptions a second, in all
 
@@ -73,3 +74,25 @@ async def test_a_few_sick_shards_among_many_stop_no_backlog():
     assert headroom.pace(24, 100.0) == LEAST_PACE
     await Headway(3, 100.0, 1).send(bus)
     assert headroom.pace(24, 100.0) == MOST_PACE
+
+
+@pytest.mark.parametrize(
+    "lag_s",
+    [
+        0.3,
+        pytest.param(
+            1.4,
+            marks=pytest.mark.xfail(reason="never-catches-up", strict=True, raises=AssertionError),
+        ),
+    ],
+)
+async def test_feeders_that_all_run_late_are_recorded_as_fast_as_before(tmp_path, lag_s):
+    log, headroom, usual = Log(), Headroom(bus := Bus()), LIVE // 5
+    log.working.set()
+    async with log.recorder(tmp_path) as recorder:
+        for tick in range(100):
+            now = 100 + tick / 5
+            await Headway(0, now - lag_s, 1).send(bus)
+            recorder.pace = headroom.pace(1, now)
+            await log.tick(recorder, batch_of(range(usual), BACKLOG * (tick >= 90), now), now)
+        assert recorder.backlog < usual
