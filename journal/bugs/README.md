@@ -342,6 +342,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [padding-holds-up-alerts](padding-holds-up-alerts.md): Padding for proxies held up alerts on a thin line
 - [page-answers-for-dead-connection](page-answers-for-dead-connection.md): A dead connection answered for a working receiver
 - [parked-aircraft-open-jamming](parked-aircraft-open-jamming.md): Parked aircraft were tracked, and opened a jamming event
+- [parked-export-quadratic](parked-export-quadratic.md): `export` took time by the square of a parked transmitter's rows
 - [parted-echo-doubles](parted-echo-doubles.md): An echo that a freeze parted from its original was taken for a repeat
 - [parting-loses-frames](parting-loses-frames.md): Parting a receiver's two connections could lose frames
 - [passing-error-drops-spool](passing-error-drops-spool.md): A passing error made `skywatch feed` give up a sound spool

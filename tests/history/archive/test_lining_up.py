@@ -5,9 +5,10 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
-from skywatch.core.intake.records import BACKLOG
-from skywatch.history.archive import recording
+from skywatch.core.intake.records import BACKLOG, RECEPTION
+from skywatch.history.archive import lining_up, recording
 from skywatch.history.archive.heard import NAMED, Heard
+from skywatch.history.archive.streams import in_streams
 from skywatch.history.archive.twins import once
 from tests.history.archive.test_stamps import flying, heard, stamped
 
@@ -85,6 +86,15 @@ def test_a_new_connection_that_has_frames_in_another_order_doubles_no_flying_air
     rows = np.concatenate([stamped(old), stamped(np.sort(new, order="server_time"))])
     rows["id"] = range(len(rows))
     assert len(once(rows, UNNAMED)) == len(old)
+
+
+def test_a_parked_transmitters_row_is_compared_only_with_those_within_ten_minutes():
+    rows = np.zeros(86_400, RECEPTION)
+    rows["server_time"] = rows["id"] = range(len(rows))
+    rows["lag_s"][-1] = 46_399  # from a relay's spool
+    stream = lining_up._indexed(in_streams(stamped(rows)))
+    near = lining_up._equals_near(stream, stream.rows[40_000])
+    assert sorted(near) == [*range(39_400, 40_601), 86_399]
 
 
 def test_a_large_export_keeps_a_receivers_streams_whole_and_the_named_ids(tmp_path, monkeypatch):

@@ -42,6 +42,8 @@ class _Stream(NamedTuple):
     by_key: Array  # the places of its rows, by key and then in order
     keys: Array  # in that order
     times: Array
+    by_time: Array  # the places of its rows, by key and then by time
+    sorted_times: Array
     began: float  # minus infinity if with an undated backlog
     ended: float
 
@@ -82,7 +84,9 @@ def _split(rows: Array, by: Array) -> list[Array]:
 def _indexed(rows: Array) -> _Stream:
     order = np.argsort(rows["key"], kind="stable")
     began, ended = rows["opened"][0] if rows["dated"][0] else -np.inf, rows["came"][-1]
-    return _Stream(rows, order, rows["key"][order], rows["sent"][order], began, ended)
+    keys, times = rows["key"], rows["sent"]
+    by_time = np.lexsort((times, keys))
+    return _Stream(rows, order, keys[order], times[order], by_time, times[by_time], began, ended)
 
 
 def _neighbours(streams: list[_Stream]) -> Iterator[tuple[_Stream, _Stream]]:
@@ -129,6 +133,8 @@ def _line_up(old: _Stream, new: _Stream, slower_s: float, twins: Array) -> None:
     pairs, tried = [_Pair(0.0, 0, 0, _NONE, False, False)][:0], [0][:0]
     best, best_rank = _NONE, (False, -2.0 * _TIE)
     for place, row in enumerate(new.rows):
+        if row.sent > old.ended + SAME_WITHIN_S:
+            continue
         lasts = [pairs[each] for each in tried]
         for twin in _candidates(old, new, place, lasts):
             evidence = _evidence(old.rows[twin], row, len(old.rows) + len(new.rows))
@@ -163,22 +169,19 @@ def _candidates(old: _Stream, new: _Stream, place: int, lasts: list[_Pair]) -> l
     start, end = _equals(old, row)
     places, times = old.by_key[start:end], old.times[start:end]
     if place < _FIRST_ROWS or end - start <= _FIRST_ROWS:
-        found = list(range(end - start))
-    else:
-        nearest = int(np.searchsorted(times, row.sent))
-        found = [0, nearest - 1, nearest]
-        for last in lasts:
-            found.append(int(np.searchsorted(places, last.old + 1)))
-        for last in lasts[:1]:
-            due = row.sent + old.rows[last.old].sent - new.rows[last.new].sent
-            found.append(int(np.searchsorted(times, due - SAME_S)))
-        if row.telling and not (
-            lasts and _stamps_tell(old.rows[lasts[0].old], new.rows[place - 1])
-        ):
-            since = np.searchsorted(times, row.sent - SAME_WITHIN_S)
-            near = range(since, np.searchsorted(times, row.sent + SAME_WITHIN_S))
-            found.extend([n for n in near if _stamps_tell(old.rows[places[n]], row)])
-        found = sorted(set(found))
+        return list(np.sort(_equals_near(old, row)))
+    nearest = int(np.searchsorted(times, row.sent))
+    found = [0, nearest - 1, nearest]
+    for last in lasts:
+        found.append(int(np.searchsorted(places, last.old + 1)))
+    for last in lasts[:1]:
+        due = row.sent + old.rows[last.old].sent - new.rows[last.new].sent
+        found.append(int(np.searchsorted(times, due - SAME_S)))
+    if row.telling and not (lasts and _stamps_tell(old.rows[lasts[0].old], new.rows[place - 1])):
+        since = np.searchsorted(times, row.sent - SAME_WITHIN_S)
+        near = range(since, np.searchsorted(times, row.sent + SAME_WITHIN_S))
+        found.extend([n for n in near if _stamps_tell(old.rows[places[n]], row)])
+    found = sorted(set(found))
     return [places[n] for n in found if 0 <= n < len(places) and _are_near(times[n], row)]
 
 
@@ -244,10 +247,9 @@ def _add_strays(old: _Stream, new: _Stream, twins: Array) -> None:
     taken[twins[twins != _NONE]] = True
     for place in np.flatnonzero(twins == _NONE):
         row = new.rows[place]
-        start, end = _equals(old, row)
-        for twin in old.by_key[start:end]:
+        for twin in _equals_near(old, row):
             other = old.rows[twin]
-            if not taken[twin] and _are_near(other.sent, row) and _are_sure(other, row, lined):
+            if not taken[twin] and _are_sure(other, row, lined):
                 twins[place], taken[twin] = twin, True
                 break
 
@@ -267,6 +269,16 @@ def _are_sure(one: Record, other: Record, lined: bool) -> bool:
 def _equals(stream: _Stream, row: Record) -> tuple[int, int]:
     start = np.searchsorted(stream.keys, row.key)
     return int(start), int(np.searchsorted(stream.keys, row.key, side="right"))
+
+
+@jit
+def _equals_near(stream: _Stream, row: Record) -> Array:
+    """The places of the equal rows that were sent near enough to be its twins."""
+    start, end = _equals(stream, row)
+    times = stream.sorted_times[start:end]
+    since = np.searchsorted(times, row.sent - SAME_WITHIN_S)
+    until = np.searchsorted(times, row.sent + SAME_WITHIN_S, side="right")
+    return stream.by_time[start + since : start + until]
 
 
 @inner
