@@ -151,6 +151,24 @@ def test_a_feeder_that_sends_the_true_bytes_early_gets_no_true_message_outvoted(
     }
 
 
+def test_two_against_two_without_clocks_may_be_a_hidden_jump_or_an_invented_one():
+    """In the first, 6 and 7 cover for a spoof. In the second, 0 and 4 frame an honest aircraft."""
+    hidden = Stage().fly(0, 20, by=[0, 4], clocked=False).fly(0, 50, by=LIARS, clocked=False)
+    hidden.fly(20, 50, SPOOF, by=[0, 4], clocked=False)
+    invented = Stage().fly(0, 20, by=[0, 4, *LIARS], clocked=False)
+    invented.fly(20, 50, by=LIARS, clocked=False).fly(20, 50, SPOOF, SPOOF, [0, 4], clocked=False)
+
+    def heard(stage):
+        fields = ["server_time", "receiver", "head", "body", "signal", "flags"]
+        return sorted(
+            row for _, each in stage.batches() for row in each.receptions[fields].tolist()
+        )
+
+    assert heard(hidden) == heard(invented)
+    false = [v for v in invented.run() if v["lat"] and v["lat"] > 50.1]
+    assert kinds(false) == {"insufficient_coverage"} and not invented.incidents
+
+
 @pytest.mark.xfail(reason="blind-geometries", strict=True, raises=AssertionError)
 def test_two_feeders_that_report_the_truth_cannot_hide_a_jump_that_two_others_hear():
     stage = Stage().fly(0, 20, by=[0, 4], clocked=False).fly(0, 50, by=LIARS, clocked=False)
