@@ -18,3 +18,4 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | false incident | An aircraft that up to two receivers heard seemed to drift 700 m, where clocks were failing every few minutes. It was unconfirmed. | `poor-coast`, seed 97007, at 52931e26 |
 | stop, perhaps | A machine that is added during a rotation may be given the storage password that is about to be refused. | by reading `cli/machines.py`; one run did not show it |
 | several, once each | In four runs with 816,000 messages, bursting feeders and starved scorers: a pair against both orders, an old verdict that stood 0.2 s without `lost`, and a late verdict that broke "sent where heard". Before any fault, repeated bytes had a spare late verdict. | [a build with a smaller pace](bugs/never-catches-up.md#three-other-paces), seeds 4401 and 4402 |
+| false incident | On real timing, an aircraft that was not spoofed got a confirmed incident, and seemed to drift from 1 to 3 km out. It opened 116 s after a cold start, and 38 s into another aircraft's drag-off. | `real_timing.py`, seed 4214; the incident opens at 52931e26 too |

@@ -59,4 +59,14 @@ At 830 and 800 m, fewer than ten of sixteen drags were alerted by 800 m, which t
 
 **What is left.** Two drifts are convicted by their growth, and two by their steady misfit, over 30 s after they stopped.
 
+We tried twice more, on 696 drifts in 30 worlds. The costs are on seed 4200.
+
+| tried | convicted | in 5 s: `everyday`; `jamming-drag` |
+| --- | --- | --- |
+| (before) | 4 | 94.0; 79.3% |
+| The 30 m for a steady misfit too, if nothing else is against the claim and no pair is parting | 4 | the same |
+| The 30 m for every claim | 2 | 93.1; 76.4% |
+
+The second spares the two steady ones, and takes `jamming-drag`'s alerts in 2 s from 48 to 38%. Neither cures it, and neither was taken.
+
 Tests: tests/core/engine/test_far_places.py, and the last of test_growth.py, of which one case is expected to fail.

@@ -33,6 +33,7 @@ We flew 80 spoofs a row, 6 to 150 km out and claiming to be 7 km too low, past r
 
 The straight line was our wrong guess: outside a close group, the place at the true height is 20 or 30 km from the one that was found.
 With four hearers and a true altitude, 3 of 95 alerts are outside, before and now.
+On fresh seeds, in 32 mixes of hearers, offset and altitude, alerts outside fell from 28 of 2,127 to 7 of 2,068. The worst mix fell from 11 to 4%, within the 95% that is promised.
 
 **Cost.** With true altitudes and five hearers, the median alert's radius grew from 2.4 to 2.7 km there. Three hearers give 3% fewer verdicts a true position. A suspect's message takes eight or more extra fits.
 

@@ -104,4 +104,15 @@ The count of accusers needed five hearers of one message. But the question is on
 A pair counts after three such messages running. On seeds 600 and 601, true incidents confirmed rose from 88.4 to 90.3% in `everyday`, 60 to 66% on `coast-14`, and 82 to 88% in `jamming-drag`.
 Before that, 29 of the 62 unconfirmed ones that we read never had five clocks within a few seconds.
 
+## Three against three
+
+No promise asks for an alert that three feeders contradict. So we let three backers hold off as many accusers, where it now takes more.
+
+| framed, of 60 victims in 90 s, with 2; 3; 4 honest clocks | without | with that rule |
+| --- | --- | --- |
+| with the track | 32; 6; 0 | 32; 1; 0 |
+| as a drag | 20; 7; 0 | the same |
+
+It spares 5 of 65, and was not taken. Two feeders can make a third backer of any honest clock by agreeing with it, so we expect the cost of the rule that was undone above. We did not measure that.
+
 Tests: `test_forgers_who_frame_an_aircraft_that_one_honest_receiver_hears_cannot_confirm_it` in tests/core/engine/test_witnesses.py, and tests/core/engine/test_accord.py, whose forgery from the start is expected to fail.

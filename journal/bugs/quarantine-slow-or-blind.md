@@ -23,6 +23,16 @@ In three pairs of runs side by side, with every change here, the calibrator took
 The rest of the wait is the sample's way to the calibrator, and the model's way back. Publishing sooner [was built and removed](../timing-evidence.md#quarantine-within-2-s): it changed no verdict, since
 no one receiver's fault can suddenly convict or clear.
 
+We measured how much of a slow feed's wait is the round, on 40 such feeds in eight worlds.
+
+| published every | out within 2 s of their copies: clock jumps; gain steps | the longest wait |
+| --- | --- | --- |
+| **1 s** | 14; 26 | 2.3 s |
+| 0.5 s | 37; 40 | 2.3 s |
+| 0.2 s | 40; 40 | 2.0 s |
+
+So it takes five versions of the model a second, each saved before use. Several waits in learning count rounds, and would shrink with them. It was not taken.
+
 ## Two radios under one UUID
 
 Ingest knows them by their counters, unless those are missing or within 2.5 s. But both radios send the messages that both hear, at two levels. Only the engine sees both copies, whichever nodes they came by, so it marks the one that it keeps.

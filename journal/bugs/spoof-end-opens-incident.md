@@ -42,4 +42,7 @@ That spares one of the two. In the other a doubted site excused the growth. The 
 
 The honest messages after such an end were `suspect` for 30 s, and we had said that this had no fix. But `insufficient_coverage` is right in both worlds.
 A leap of which either side may be false now gives `suspect` for 2 s, which opens the incident. Any later evidence against the new side brings `suspect` back.
-The cost is that a small clockless spoof has 28 s fewer of them. It is alerted as soon, and its verdicts name the incident. test_broken_tracks.py has both.
+The cost is that a small clockless spoof has 28 s fewer of them. It is alerted as soon, and its verdicts name the incident. In `no-clocks-untrained`, with other changes too, well-covered false messages that were `suspect` fell from 49 to 44%. test_broken_tracks.py has both.
+
+**What is left.** Such an incident can still open over 5 s after the end, if the aircraft is thinly heard. That is expected to fail in test_broken_tracks.py.
+We tried letting such a leap convict only within 5 s of its old track. On real timing, seeds 4200 to 4231, that took the incidents that opened only at an end from 5 to 4 of 192. It would also miss every small clockless jump that is heard so thinly, and was not taken.

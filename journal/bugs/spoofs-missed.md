@@ -30,6 +30,9 @@ Without the need for trust, a sky that was all out by one offset lost its most t
 On fresh seeds, from 9000, the misses went from 50 to 18 of 876. False incidents went from 76; 64; 6; 0 to 60; 68; 5; 3. So there are fewer in all, but perhaps more under lasting shadows.
 The test now passes on two seeds of three. On the first, one claim fits its silent receivers better than the truth does, by 6 to 17 nats, in a model that is 90 s old.
 
+On 24 seeds of that test, 18 of 720 were not alerted in 30 s, and 9 of those not in 110 s. All flew at the network's edge, with a mean of 1.8 to 5.1 hearers a message, and only three had over four.
+We guessed that the truth fell between two rivals, which are 125 km apart on the outer ring. With twice as many there, 17 were missed, so that was not taken.
+
 Drag-offs in a jam are alerted later than in 4e097ac: on seed 1000 of `jamming-drag`, 67% in 5 s and 86% in 30 s, against 78 and 88%. An [earlier study](../cost-of-the-fixes.md) traced nearly all
 of that to [the margin at 680 m](error-under-680-m.md), without which honest errors of 650 m are convicted. It stays, and a [test of growth](../drag-offs.md) has since won most of that time back.
 

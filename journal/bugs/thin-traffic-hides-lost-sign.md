@@ -11,6 +11,8 @@ In 240 worlds of slipped lists, a quarter of them there, false incidents fell fr
 
 **Cost.** Sound sites with no counters and no saved model, whose every aircraft claims to be over their mirror image from the start, are set aside until levels clear them, which takes eight.
 With 16 sites, all spoofs were alerted in 15 worlds of 16, after a median of 18 s. Before, it was 16, after 7 s. With four honest aircraft among 40, nothing changed.
+An independent test of this change flew smaller worlds, 680 km out. Seven sites alerted 20 of 40 spoofs, after 132 s, and 16 sites under six aircraft none of 12. Before, all were alerted in 7 s, as they still are beside two honest aircraft.
+We kept the fix: a lost sign is far likelier than that spoof, the sites are named, and no false claim is `clean`.
 
 **What is left.** Those 48 are in two worlds, whose sites spread over about 200 km. Probably their eastern sites hear traffic that the listed ones could hear, as all do nearer Greenwich.
 

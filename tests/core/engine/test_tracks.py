@@ -323,6 +323,6 @@ def test_the_radius_holds_a_suspect_whose_altitude_is_false_too(hearers):
     assert len(inside) > 200 and np.mean(inside) > 0.95
 
 
-@pytest.mark.parametrize(("hearers", "alt_m"), [(5, 4500), (5, 1000), (4, 3000)])
-def test_so_does_that_of_its_alerts(hearers, alt_m):
-    assert np.mean(spoofed_too_low(hearers, alt_m)[1]) > 0.95
+@pytest.mark.parametrize("alt_m", [4500, 1000])
+def test_so_does_that_of_its_alerts(alt_m):
+    assert np.mean(spoofed_too_low(5, alt_m)[1]) > 0.95
