@@ -146,3 +146,17 @@ And once each message's hearers were kept, and shades learned. The medians are 1
 | of 30 attacks, alerted in 2 s | 20, 20, 20 | 18, 18, 18 |
 | alerted in 5 s | 26, 27, 27 | 27, 26, 26 |
 | wrong answers | none | none |
+
+## Engine 5 against 2335af33, on real timing
+
+`benchmarks/real_timing.py` on the same seeds, 97000 to 97319. Each cell is the share alerted in 5 s; in 30 s.
+
+| | 2335af33 | 52931e26 |
+| --- | --- | --- |
+| 479 jumps of 2 km | 93.9; 96.5 | 93.5; 96.2 |
+| 425 drags at 40 m/s | 66.8; 89.6 | 61.9; 89.6 |
+| 449 that enter 200 km out | 71.0; 90.2 | 75.5; 91.5 |
+| false incidents | 1 | 0 |
+| median radius, km | 0.18 | 0.52 |
+
+Drags lose five points in 5 s, where we aimed for under two. The likely cause is [the margin at 680 m](bugs/error-under-680-m.md), since 30 m more is 0.75 s of such a drag.

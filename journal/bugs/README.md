@@ -39,6 +39,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
+- [receipt-takes-first-time](receipt-takes-first-time.md): A cut-off node dropped the first copies of feeds whose other path had stalled
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [replay-on-slow-feeds-judged-twice](replay-on-slow-feeds-judged-twice.md): Beside replay attacks, slow feeds with no counters get messages judged twice
@@ -360,7 +361,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [quiet-sky-hides-gross-spoof](quiet-sky-hides-gross-spoof.md): In a nearly empty sky, an aircraft that entered 200 km out was not alerted
 - [read-only-backup](read-only-backup.md): A cluster restored from a read-only backup never started
 - [rebooted-decoder-goes-unread](rebooted-decoder-goes-unread.md): `skywatch feed` ignores a decoder for 150 s after its power cut
-- [receipt-takes-first-time](receipt-takes-first-time.md): A cut-off node dropped the first copies of feeds whose other path had stalled
 - [receipts-before-slices](receipts-before-slices.md): A dying ingest node's last entry reaches scorers 6 s late
 - [receipts-delay-live-copies](receipts-delay-live-copies.md): A healthy node dropped live copies for a log that had a backlog
 - [receivers-uncounted-without-first-gateway](receivers-uncounted-without-first-gateway.md): With the first gateway down, no receivers were counted

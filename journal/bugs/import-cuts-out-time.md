@@ -16,7 +16,7 @@ That also catches a replay amid the overlap, which had put 86 of one capture's 4
 
 Believing every leap would have been worse than the bug for a capture that mixes two radios: each turn would add their whole offset. So a leap does not count if the clock was there lately, or soon comes back.
 
-The first fix refused captures whose radios had each lost a second, and believed a stray first timestamp, or a GPS clock that found the time of day. The same tester showed both.
+The first fix refused captures whose radios had each lost a second, and believed a stray first timestamp, or a GPS clock that found the time of day. A test of the fix showed both.
 So a leap is also no silence at either end of a capture, or if some aircraft is within 2 km of where it was before it.
 
 **A limit.** One of two counters steps on by 120 s. Or nothing is heard for 120 s, and the other counter stalls meanwhile. The files are the same. The silence is kept, since cutting it out would make aircraft jump in the second world.

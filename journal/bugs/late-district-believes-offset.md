@@ -24,11 +24,11 @@ A district is now held for as long as it is undecided, up to the same 15 s, and 
 
 Without that second try the peaks were 79, 66 and 47, but an honest network had 77% of its clocks after 10 s, against 97%, and test_ties.py failed. With it, clocks come as soon as before. It costs up to twelve more surveys a second at the start.
 
-## Aircraft that were taken for honest
+## Aircraft that are taken for honest, and a fix that we undid
 
 We logged each survey round the clocks that were still out. Every aircraft was shifted, yet each survey that found the offset vouched for a quarter of them as honest.
 An offset cancels between two neighbours that share it, so they fit as well with it as without, and a tie counted as honest. Their claims were then believed.
-Now each aircraft's side is told against those whose side is known, and one that cannot be told teaches nothing.
+In 52711cdb each aircraft's side is told against those whose side is known, and one that cannot be told teaches nothing.
 
 There were two lesser causes. An offset lapsed after 12 s, though a large network's next survey can take longer; now only a survey ends it.
 And three quarters of differences can be blind to 900 m, which passed as honest; now a first clearing looks for an offset too.
@@ -43,6 +43,8 @@ And three quarters of differences can be blind to 900 m, which passed as honest;
 
 Clocks come as soon as before, and the honest worlds, some with sites 300 m out, gave the same counts.
 
-**What is left.** The test's world has three comparisons, of at most 533 m. A survey on little traffic finds too small an offset: 760 m for 900 in one that we read.
+The test's world then had three comparisons, of at most 533 m. A survey on little traffic finds too small an offset: 760 m for 900 in one that we read.
 
-Tests: three in tests/core/learning/clocks/test_offsets.py. A fourth, that none is ever so far out, is expected to fail.
+**Why it was undone.** Eight aircraft that share an offset of 60 km from a cold start were no longer alerted, in test_shared_errors.py. That is worse than the bug. We did not find which of the three changes did it.
+
+Tests: two in tests/core/learning/clocks/test_offsets.py. A third, that none is ever so far out, is expected to fail.

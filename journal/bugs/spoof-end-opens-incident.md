@@ -9,8 +9,7 @@ had been confirmed more finely than the jump, or the hearers clearly favour it, 
 false, and its radius covers both. True positions inside their radius went from 99.7% to 100% in one world without
 clocks.
 
-An incident under 50 km is
-never cleared without clocks, since no verdict is fine enough to see its offset.
+An incident under 50 km is never cleared without clocks, since no verdict is fine enough to see its offset.
 
 The fault rig saw the same with clocks, on an aircraft that only one or two receivers heard. It was frozen for 44 s with no alert, and the leap of 2 km back opened an incident 15 s after the spoof's end.
 Excusing a leap from a claim that stood still would hide the spoofing of a hovering helicopter, and would leave this real spoof with no alert at all. So it was not built.
@@ -38,11 +37,11 @@ We read three more. One had no clocks. In two, clocks that nobody had vouched fo
 a leap alone now convicts nobody if a pair had parted by 300 m on the old track, and no clock prefers that track. Asking that the clocks prefer the new place cured neither.
 That spares one of the two. In the other a doubted site excused the growth. The cost is that such a spoof gets no alert at all, and that a small jump on straying clocks waits for other evidence. test_jump_and_clock.py has it.
 
-## The verdicts take no side either
+## Taking no side in the verdicts, which we undid
 
-The honest messages after such an end were `suspect` for 30 s, and we had said that this had no fix. But `insufficient_coverage` is right in both worlds.
-A leap of which either side may be false now gives `suspect` for 2 s, which opens the incident. Any later evidence against the new side brings `suspect` back.
-The cost is that a small clockless spoof has 28 s fewer of them. It is alerted as soon, and its verdicts name the incident. In `no-clocks-untrained`, with other changes too, well-covered false messages that were `suspect` fell from 49 to 44%. test_broken_tracks.py has both.
+The honest messages after such an end are `suspect` for 30 s. `insufficient_coverage` is true in both worlds, so f2cfe791 gave `suspect` for only 2 s, which opens the incident.
+But a spoof that goes on is the commoner world. An independent test found 5 to 10% of a clockless jump's messages `suspect`, where 50 to 80% had been. And the full suite showed a second look's `spoofed_until` over 6 s early.
+A fix must keep that field right without `suspect` verdicts. That the honest messages are not `suspect` is expected to fail, in test_broken_tracks.py.
 
 **What is left.** Such an incident can still open over 5 s after the end, if the aircraft is thinly heard. That is expected to fail in test_broken_tracks.py.
 We tried letting such a leap convict only within 5 s of its old track. On real timing, seeds 4200 to 4231, that took the incidents that opened only at an end from 5 to 4 of 192. It would also miss every small clockless jump that is heard so thinly, and was not taken.

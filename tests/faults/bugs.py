@@ -50,7 +50,7 @@ BUGS = {
     "export keeps the later time": Bug(
         "first time kept",
         "freeze-ingest",
-        "history/archive/twins.py",
+        "history/archive/unstamped.py",
         "row.server_time < rows[root.earliest].server_time",
         "row.server_time > rows[root.earliest].server_time",
         Route.TWICE,
@@ -319,8 +319,9 @@ BUGS = {
         "alerts are kept",
         "crash-every-dispatcher",
         "live/delivery/tenure.py",
-        "for part in excerpt.parts:",
-        "for part in [p for p in excerpt.parts if self._node.now() - p.outcome.issued < 5]:",
+        "excerpt.parts:\n            self._deliver",
+        "[p for p in excerpt.parts if self._node.now() - p.outcome.issued < 5]:\n"
+        "            self._deliver",
     ),
     "webhooks skip alerts": Bug(
         "webhooks get every alert",

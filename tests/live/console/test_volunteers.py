@@ -1,5 +1,6 @@
 """Joining and mending a site, and what a token's role and a note show, in a real browser."""
 
+import asyncio
 import time
 from collections import Counter
 
@@ -10,6 +11,7 @@ from skywatch.live.gateway import volunteers
 from skywatch.live.ingest.enquiry import NodeState, ReceiverState
 from skywatch.live.learning.enquiry import Dossier
 from tests.live.console.browser import lone, say
+from tests.live.gateway.rig import WAIT_S
 
 
 async def test_a_volunteer_joins_mistypes_and_accepts_the_surveyed_site(opened, monkeypatch):
@@ -53,7 +55,14 @@ async def test_a_feed_that_is_slow_to_follow_a_saved_site_is_not_called_absent(o
         asked[row] += 1
         return [NodeState("a", {} if row and asked[row] < 4 else {row: ReceiverState("a")}, {})]
 
+    async def pass_on(route, answers):
+        """Chromium may drop a body before a test has asked for it."""
+        answer = await route.fetch()
+        answers.put_nowait(await answer.json())
+        await route.fulfill(response=answer)
+
     (rig, page), asked = opened, Counter()
+    before, saved, after = (asyncio.Queue() for _ in range(3))
     monkeypatch.setattr(volunteers, "ask_nodes", following)
     monkeypatch.setattr(volunteers, "_FOLLOW_S", 60)  # however slowly this runs
     await rig.edit(joining.invite("club", "", 1, time.time() + 3600))
@@ -63,10 +72,14 @@ async def test_a_feed_that_is_slow_to_follow_a_saved_site_is_not_called_absent(o
     await page.locator("#uuid").fill("key")
     await page.keyboard.press("Enter")
     await page.get_by_label("Metres above").fill("35")
-    async with page.expect_response("**/v1/receiver") as answer:
-        await page.get_by_role("button", name="Save the site").click()
-    assert (await (await answer.value).json())["state"] == "probation"
+    await page.route("**/v1/receiver/site", lambda route: pass_on(route, saved))
+    await page.route(
+        "**/v1/receiver", lambda route: pass_on(route, before if saved.empty() else after)
+    )
+    await page.get_by_role("button", name="Save the site").click()
+    assert (await asyncio.wait_for(after.get(), WAIT_S))["state"] == "probation"
     await expect(page.locator("#status h2")).to_contain_text("is on probation")
+    await page.unroute_all(behavior="ignoreErrors")
 
 
 async def test_a_note_is_shown_as_text_and_a_reading_token_is_offered_no_change(opened):

@@ -323,3 +323,12 @@ def test_but_not_by_a_loss_that_a_busy_sky_would_have_by_chance():
         sky.lose(4)
         sky.run(3)
     assert {notice.event.spoofed_from for notice in sky.notices} == {BEGAN + 310}
+
+
+def test_nor_is_a_jam_that_strikes_a_quiet_sky_at_once():
+    sky = Sky(with_fix(0))
+    sky.lose(1)
+    sky.run(240)
+    sky.lose(10)
+    sky.run(10)
+    assert {notice.event.spoofed_from for notice in sky.notices} == {BEGAN + 250}

@@ -7,6 +7,7 @@ from itertools import product
 import numpy as np
 import pytest
 
+from skywatch.base.packing import unpack
 from skywatch.base.records import join
 from skywatch.core.intake.records import (
     BACKLOG,
@@ -352,7 +353,12 @@ def test_a_late_connections_copy_that_the_other_lacks_leaves_time_to_hold_it():
     assert through - arrived < 0.85
 
 
-@pytest.mark.parametrize(("later_s", "kept"), [(-20, 0), (0.9, 0), (1.1, 5), (20, 5)])
+BARELY_SOONER = pytest.param(
+    0.5, 5, marks=pytest.mark.xfail(reason="receipt-takes-first-time", strict=True)
+)
+
+
+@pytest.mark.parametrize(("later_s", "kept"), [(-20, 0), (0, 0), BARELY_SOONER, (1.1, 5), (20, 5)])
 def test_a_backlog_keeps_the_copies_that_came_well_before_the_recorded_ones(later_s, kept):
     own, recorded = run_of_five(), run_of_five()
     own["server_time"], recorded["server_time"] = 100, 100 + later_s
@@ -378,7 +384,19 @@ def test_a_cut_off_node_keeps_the_first_times_of_feeds_whose_other_path_is_slow(
     simulate(scenario, 0)
 
 
-def test_receipts_pass_between_this_release_and_one_that_gives_them_no_time():
+def test_receipts_pass_between_this_release_and_one_that_gives_them_no_time(monkeypatch):
+    async def listen_as_before(courier, subject, listen=Courier._listen):
+        if subject.startswith("receipts."):
+            await listen(courier, subject)
+
+    def unpack_as_before(*arguments):
+        delivery = unpack(*arguments)
+        assert delivery.receipts.itemsize == 24
+        return delivery
+
+    monkeypatch.setattr(Courier, "_listen", listen_as_before)
+    monkeypatch.setattr("skywatch.live.ingest.courier.unpack", unpack_as_before)
+
     async def scenario(world):
         crowd = Crowd(world, 20, TICK_S)
         crowd.reported_at = None

@@ -81,7 +81,9 @@ class JamWatch(Fixes):
             since = np.quantile(scene.rows["since"][founders], 0.25, method="lower").item()
             jam = _described(scene, founders, name, since, now)
             near = free & (beyond_km(jam, scene.struck) <= MARGIN_KM)
-            if len(earlier := np.flatnonzero(near & scene.forerunners(jam))):
+            # They had their fix there until that moment, so no earlier loss was the jammer's.
+            is_sudden = np.mean(abs(scene.rows["since"][founders] - since) <= BURST_S) > 0.5
+            if not is_sudden and len(earlier := np.flatnonzero(near & scene.forerunners(jam))):
                 since, founders = scene.rows["since"][earlier].min(), np.union1d(founders, earlier)
                 jam = _described(scene, founders, name, float(since), now)
             area = Area(self, Event(None, jam.since), jam, scene, founders)

@@ -26,8 +26,8 @@ from skywatch.live.delivery.steps import CHECKPOINT_STEPS, recover
 from skywatch.storage.log import Log, Trimmed, Writer
 
 POSITION_STEP_S = 15.0
-"""With no alert to save, a position that has moved is saved this often. So a successor rereads at
-most this much, which the shards' writers still have in memory."""
+"""With no alert to save, a position that has moved is saved this often. So a successor's alerts
+wait for at most this much to be read again, which the shards' writers still have in memory."""
 MAX_UNSAVED = 2000
 """Reading pauses while this many deliveries wait for the log."""
 ABREAST_S = 3.0

@@ -17,7 +17,7 @@ from skywatch.core.engine.judging import (
     verdicts,
 )
 from skywatch.core.engine.judging.context import Output, Tick, Work
-from skywatch.core.engine.judging.reasons import Reason, outranks
+from skywatch.core.engine.judging.reasons import Reason, confirms
 from skywatch.core.engine.judging.records import Aircraft, Incident, Sky, Track
 from skywatch.core.engine.judging.timing import honest, truth
 from skywatch.core.engine.outcome import Verdict
@@ -140,7 +140,7 @@ def _issue_trackless_suspect(
 def _convict_jump(track: Track, old: Track, message: Message, reason: int, warned: bool) -> None:
     """A jump that nothing but its size convicts may as well be the end of an unseen spoof."""
     claim = message.claim
-    if is_convicted(track, claim.time) and not outranks(reason, track.reason):
+    if is_convicted(track, claim.time) and not confirms(reason):
         return  # the same jump is no further evidence
     there, radius_m = jumps.expected(old, message)
     jump_m = distance_m(there, (claim.x, claim.y, claim.z))

@@ -5,8 +5,6 @@
 | insufficient_coverage | the message is undecoded or has one witness, or neither row below holds |
 | clean                 | evidence rules out 50 km, or what `clearing` asks during an incident |
 | suspect               | evidence convicted the track within 30 s, and nothing has cleared it |
-
-A leap of which either side may be false opens an incident, but is soon no word against the claims.
 """
 
 import math
@@ -19,7 +17,7 @@ from skywatch.core.engine.judging.fingerprint.evidence import inherit as inherit
 from skywatch.core.engine.judging.fingerprint.evidence import (
     resolution_km as fingerprint_resolution_km,
 )
-from skywatch.core.engine.judging.reasons import Reason, confirms, is_of_height, outranks
+from skywatch.core.engine.judging.reasons import Reason, confirms, is_of_height
 from skywatch.core.engine.judging.records import Incident, Track
 from skywatch.core.engine.judging.timing import height, honest, misfit, steady, window
 from skywatch.core.engine.judging.timing.truth import place_at, radius_at
@@ -34,7 +32,6 @@ _UNSEEN_DRAG_M_S = 40.0
 _FLYING_M_S, _AIRLINER_M_S, _HOVER_HEIGHT_M = 100.0, 250.0, 3000.0
 _STRAIN_GAIN = 4.0  # a freeze first looks like a turn, and is up to this many `strain_m` out
 _TRUTH_LASTS_S = 60.0
-_LEAP_S = 2.0
 _CRAWL_M_S, _CRUISE_HEIGHT_M = 45.0, 6000.0
 
 
@@ -57,8 +54,7 @@ def judge(track: Track, incident: Incident, time: float) -> tuple[int, float]:
             return Verdict.INSUFFICIENT_COVERAGE.value, math.nan
         return Verdict.CLEAN.value, resolution
     track.clean_since = 0.0
-    undecided = track.reason == Reason.LEAP.value and incident.began != 0 and since_s > _LEAP_S
-    if is_convicted(track, time) and not undecided:
+    if is_convicted(track, time):
         return Verdict.SUSPECT.value, math.nan
     return Verdict.INSUFFICIENT_COVERAGE.value, math.nan
 
@@ -148,7 +144,7 @@ def is_proved_false(track: Track, time: float) -> bool:
 def convict(track: Track, reason: int, time: float, onset: float) -> None:
     if not is_convicted(track, time):
         track.reason, track.onset = reason, onset
-    elif outranks(reason, track.reason):
+    elif confirms(reason) and not confirms(track.reason):
         track.reason = reason
     track.convicted, track.clean_since = max(track.convicted, time), 0.0
 

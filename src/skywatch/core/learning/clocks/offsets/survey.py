@@ -45,11 +45,6 @@ class _District:
     offset_until: float = -np.inf
     finding: _Finding | None = None  # the offset that its clocks were learned under
 
-    @property
-    def is_shifted(self) -> bool:
-        """Only a survey ends an offset. In a large network the next may be long in coming."""
-        return self.offset_until > self.surveyed
-
 
 class Surveyor:
     def __init__(self, receivers: int) -> None:
@@ -89,7 +84,7 @@ class Surveyor:
     def survey(self, window: Window, tracks: Array, now: float) -> None:
         """Call this once a second, before the new messages are used."""
         for district in self._districts:
-            if district.finding and district.is_shifted:
+            if district.finding and district.offset_until > now:
                 self._review(district, district.finding, tracks, now)
         for district in self._chosen(tracks, now):
             self._survey(district, window, tracks, now)
@@ -97,7 +92,7 @@ class Surveyor:
             untried = district.starved and not district.cleared and district.first_tried > now
             if untried or (district.undecided and now < district.first_tried + _PATIENCE_S):
                 tracks["due"][district.receivers] = now + _HELD_S  # it still awaits its turn
-            shifted = district.is_shifted
+            shifted = district.offset_until > now
             if shifted or (district.starved and district.surveyed > now - corrections.LASTS_S):
                 rows = district.receivers
                 corrections.apply(self._corrections, window, tracks, rows, now, shifted)
@@ -126,7 +121,7 @@ class Surveyor:
             district.starved = starved[row] > _STARVED_SHARE * hearing[row]
             if district.undecided and district.surveyed == district.first_tried:
                 again.append(district)  # it may only have had too little traffic yet
-            elif (district.starved or district.is_shifted) and district.due <= now:
+            elif (district.starved or district.offset_until > now) and district.due <= now:
                 urgent.append(district)
             elif district.surveyed + _ROUTINE_EVERY_S <= now:
                 routine.append(district)
@@ -144,7 +139,7 @@ class Surveyor:
         if enough and fit.is_misscaled(traffic):
             district.due = now + _FOLLOW_EVERY_S
             forget_lines(tracks, district.receivers, now + _ROUTINE_EVERY_S)
-        elif enough and _is_borne_out(traffic, district):
+        elif enough and fit.is_honest(traffic):
             self._note(traffic, fit.no_offset(traffic), now)
             district.cleared, district.offset_until = True, -np.inf
             district.failures, district.due = 0, now + _ROUTINE_EVERY_S
@@ -166,11 +161,6 @@ class Surveyor:
     def _note(self, traffic: Traffic, found: fit.Offsets, now: float) -> None:
         addresses, offsets_m = traffic.addresses[found.known], found.offset_m[found.known]
         corrections.note(self._corrections, addresses, offsets_m, now)
-
-
-def _is_borne_out(traffic: Traffic, district: _District) -> bool:
-    """Most differences are blind to an offset of a kilometre, so a first clearing seeks one."""
-    return fit.is_honest(traffic) and (district.cleared or not fit.shared_offset(traffic))
 
 
 def _offsets(traffic: Traffic, district: _District) -> fit.Offsets | None:
