@@ -160,3 +160,37 @@ And once each message's hearers were kept, and shades learned. The medians are 1
 | median radius, km | 0.18 | 0.52 |
 
 Drags lose five points in 5 s, where we aimed for under two. The likely cause is [the margin at 680 m](bugs/error-under-680-m.md), since 30 m more is 0.75 s of such a drag.
+
+## At de617139
+
+The same command on 2335af33 and de617139, three runs each in turn, all on one seed, in a 32-core AMD EPYC virtual machine that ran nothing else. A small run compiled the engine first.
+4e0a4fc5, which undoes two fixes to the engine, came later and was not measured.
+
+| | 2335af33 | de617139 |
+| --- | --- | --- |
+| cores | 2.61, 2.53, 2.52 | 2.70, 2.66, 3.06 |
+| of them the scorers' | 1.05, 1.02, 1.01 | 1.09, 1.08, 1.25 |
+| ingest's | 0.40, 0.39, 0.39 | 0.43, 0.42, 0.48 |
+| storage's | 0.40, 0.39, 0.39 | 0.42, 0.41, 0.45 |
+| the archivers' | 0.27, 0.26, 0.27 | 0.26, 0.25, 0.30 |
+| the gateways' | 0.20, 0.20, 0.19 | 0.21, 0.21, 0.24 |
+| the calibrators' | 0.15, 0.14, 0.14 | 0.16, 0.16, 0.19 |
+| the learner's and the rest | 0.13, 0.13, 0.14 | 0.13, 0.14, 0.15 |
+| memory, GiB | 3.84, 3.80, 3.65 | 4.14, 4.33, 4.25 |
+| of it the scorers', at the end | 1.26, 1.12, 1.08 | 1.30, 1.51, 1.31 |
+| the calibrators', at the end | 0.33, 0.33, 0.34 | 0.54, 0.52, 0.52 |
+| verdict p50, s | 0.33, 0.33, 0.33 | 0.34, 0.34, 0.35 |
+| verdict p99, s | 1.85, 1.85, 1.85 | 1.86, 1.86, 1.87 |
+| longest verdict, s | 2.46, 2.45, 2.49 | 2.47, 2.76, 2.55 |
+| onset to alert, median, s | 1.90, 1.86, 1.90 | 1.92, 1.94, 1.90 |
+| of 30 attacks, alerted in 2 s | 19, 22, 19 | 19, 18, 19 |
+| alerted in 5 s | 26, 28, 27 | 26, 27, 27 |
+| alerted in 30 s | 27, 28, 27 | 27, 27, 27 |
+| honest verdicts clean | 86.1 to 86.2% | 86.1% |
+| honest aircraft alerted | none | none |
+| wrong answers | none | none |
+| time its CPUs waited for the host's, s | 0.3, 0.2, 4.9 | 0.2, 0.2, 15.1 |
+
+The medians are 7% more cores and 12% more memory, and in both every run is above every run of 2335af33. The pairs differ by 3, 5 and 21% in cores, and the dearest run waited longest for the host.
+The calibrators receive 28 bytes of training for each reception, up from 18. We have not found which fixes cost what.
+907c8c86 did not run beside these, so they do not show that the cost has fallen since.
