@@ -20,5 +20,5 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | several, once each | In four runs with 816,000 messages, bursting feeders and starved scorers: a pair against both orders, an old verdict that stood 0.2 s without `lost`, and a late verdict that broke "sent where heard". Before any fault, repeated bytes had a spare late verdict. | [a build with a smaller pace](bugs/never-catches-up.md#three-other-paces), seeds 4401 and 4402 |
 | false incident | On real timing, an aircraft that was not spoofed got a confirmed incident, and seemed to drift from 1 to 3 km out. It opened 116 s after a cold start, and 38 s into another aircraft's drag-off. | `real_timing.py`, seed 4214; the incident opens at 52931e26 too |
 | order | With repeated stalls of 3 s and 60% counters, all 73 `after_seq` were wrong. | `score`, at 52931e26 and 4e0a4fc5 |
-| false events, perhaps | A jamming event with no jammer opened 4 s after a machine lost its power. A gap in coverage opened 22 s after its return. | the last check of the promises, at 4e0a4fc5 |
+| false events, perhaps | A jamming event's start was outside every true jam, perhaps as it had merged with a spoof. A gap in coverage opened 22 s after its return. | the last check of the promises, at 4e0a4fc5 |
 | late | 28 deliveries took over 5 s, and up to about 6.4 s, around a data centre's freeze. | the same run |

@@ -1,6 +1,6 @@
 # A timestamp that is too high can cost a queued feed part of its lag
 
-Open on quiet feeds. Found by an independent test of [the handling of steps](../order-by-proof.md), which brought it in. Six of eight feeds fall 20 s behind, and 1 stamp in 500 is too high.
+Open where the queue is about as long as the error. Found by an independent test of [the handling of steps](../order-by-proof.md), which brought it in. Six of eight feeds fall 20 s behind, and 1 stamp in 500 is too high.
 
 **Cause.** The next true frame seemed a step back, and kept the false frame's lag.
 
@@ -14,7 +14,7 @@ Open on quiet feeds. Found by an independent test of [the handling of steps](../
 
 **Second cause.** A false frame that seemed prompt still raised `newest`, emptied the queue's record, and could lower the floor.
 
-**Second fix.** Intake keeps all three as they were before a leap, and takes them back if the counter returns.
+**A second fix, which we undid.** In eeafe160, intake keeps all three as they were before a leap, and takes them back if the counter returns.
 That test's script is lost, and our rebuilt worlds hardly showed the fault: 10 misdated before, and 5 after. So we ran intake alone, on 60 fresh streams a cell, with queues of 0 to 20 s,
 errors of 0.5 to 20 s and flushes of up to 1.5 s. Each cell has the true frames dated over 1 s out at 52931e26; after.
 
@@ -28,6 +28,9 @@ Stragglers and steps forward were dated as before.
 
 **What failed.** Undoing only a leap that shortened a standing queue left 18,417 of 47,864. Undoing any leap of 0.3 s took true steps for returns: 3,006 misdated with four aircraft, against 2,157.
 
-**Open.** So a leap must be four times the feed's usual gap between frames, and a shorter one still costs a quiet feed its lag. The 872 are nearly all of two streams that are flushed every 1.5 s, and are untraced.
+So a leap must be four times the feed's usual gap between frames, and a shorter one still costs a quiet feed its lag. The 872 are nearly all of two streams that are flushed every 1.5 s, and are untraced.
 
-Tests: the last three in tests/core/intake/test_long_queues.py. The quiet feed's is expected to fail.
+**Why it was undone.** An independent test gave feeds that were 1.5 s slow a prompt second connection, which is plain use. In two worlds 127 pairs were misordered and 63 messages judged twice. Without the fix, none is.
+The slow connection's next frame probably passes for a return. Untried: undoing a leap only on the connection that leapt.
+
+Test: `test_stamps_that_are_too_high_cost_a_queued_feed_no_other_frames_date` in tests/core/intake/test_long_queues.py, where one case is expected to fail.

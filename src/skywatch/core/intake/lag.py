@@ -44,7 +44,6 @@ _DISORDER_LASTS_S, _ORDERED_FRAMES, _ECHO_S = 600.0, 64, 0.02
 _LEAST_QUEUE_S = 0.6  # less lag may be a wait for a flush
 _DRIFT = 300e-6  # how fast the floor may rise; real clocks reach 140 ppm
 _JUMP_BACK_S = 0.3
-_LEAP_GAPS = 4.0  # a shorter advance is usual, and a step back could undo it by chance
 _TOUCHING_S = queues.PROMPT_S
 _UNTOUCHED_FRAMES = 24  # by chance, all of fewer may have waited for their flushes
 _STEP_SHOWN_S = 0.5  # after the clock was seen to go back
@@ -52,17 +51,6 @@ _QUEUE_LASTS_S = 20.0
 _LONGEST_RUN_S = 30.0  # one that has not become the floor has left its own, and begins anew
 _LONGEST_STEP, _NOT_GPS_S = 1 << 36, 60.0  # a longer step is a wild reading
 _DAY_S = 86_400.0
-
-_BEFORE_LEAP = np.dtype(
-    [
-        *((name, "f8") for name in ("floor", "newest", "last_s", "last_time", "gained_s")),
-        ("queue", queues.QUEUE),
-        ("to_s", "f8"),  # the reading that leapt
-        ("until", "f8"),  # the server time until which it may yet be undone
-    ],
-    align=True,
-)
-"""A track as it was before its clock last leapt."""
 
 TRACK = np.dtype(
     [
@@ -87,9 +75,7 @@ TRACK = np.dtype(
         ("probe_time", "f8"),  # a past frame, to measure the clock's rate from
         ("probe_clock", "i8"),
         ("queue", queues.QUEUE),
-        ("before_leap", _BEFORE_LEAP),
         ("mean_lag_s", "f4"),
-        ("mean_gap_s", "f4"),  # by the clock, between frames
         ("least_lag_s", "f4"),  # since `touched`
         ("untouched_frames", "i4"),
         ("ordered_frames", "i4"),  # the latest in a row
@@ -133,13 +119,12 @@ def read(track: Record, clock: int, time: float) -> float:
 @inner
 def forget(track: Record) -> None:
     track.epoch = track.former_epoch = track.run_frames = 0
-    track.gained_s = track.disorder_s = track.before_leap.until = 0.0
+    track.gained_s = track.disorder_s = 0.0
 
 
 @inner
 def follow(track: Record, cadence: Record, seconds: float, time: float) -> int:
     """Take in one frame. Returns the epoch of the floor that explains it, now or once confirmed."""
-    _mind_leap(track, seconds, time)
     lag = time - seconds - track.floor
     queues.note_lag(track.queue, cadence, lag if track.epoch else 0.0, time)
     usual = min(0.15 + 3.0 * track.mean_lag_s, LIVE_S)
@@ -185,27 +170,6 @@ def has_leapt(track: Record) -> bool:
 
 
 @inner
-def _mind_leap(track: Record, seconds: float, time: float) -> None:
-    """Too high a stamp seems prompt, or lowers the floor. Undo that if the clock returns."""
-    was = track.before_leap
-    if time < was.until and was.last_s <= seconds < 0.5 * (was.last_s + was.to_s):
-        _copy_standing(was, track)
-        track.run_frames, was.until = 0, 0.0
-        return
-    leap_s = seconds - track.last_s
-    leaps = leap_s > max(_JUMP_BACK_S, _LEAP_GAPS * track.mean_gap_s) and track.last_s != was.last_s
-    if leaps and track.epoch and track.ordered_frames == _ORDERED_FRAMES:
-        _copy_standing(track, was)
-        was.to_s, was.until = seconds, time + PAUSE_SHOWN_S
-
-
-@inner
-def _copy_standing(source: Record, to: Record) -> None:
-    to.floor, to.newest, to.gained_s = source.floor, source.newest, source.gained_s
-    to.last_s, to.last_time, to.queue = source.last_s, source.last_time, source.queue
-
-
-@inner
 def _follows_step(track: Record, seconds: float, time: float, lag: float) -> bool:
     """Whether a long stream in order went back, and no frame since has been too prompt for that."""
     if track.ordered_frames < _ORDERED_FRAMES or not _is_orderly(track, time):
@@ -243,7 +207,6 @@ def _explain(track: Record, seconds: float, time: float) -> None:
     leap_s = seconds - track.last_s
     if leap_s > 0.5 * track.leap_s or time > track.leapt + PAUSE_SHOWN_S:
         track.leap_s, track.leapt = leap_s, time
-    track.mean_gap_s += 0.03 * (min(max(leap_s, 0.0), LIVE_S) - track.mean_gap_s)
     in_order = seconds > track.last_s - _ECHO_S
     track.ordered_frames = min(track.ordered_frames + 1, _ORDERED_FRAMES) * in_order
     track.last_s, track.last_time = seconds, time
