@@ -39,6 +39,9 @@ The old bugs' scripts were [run again](rerunning-old-bugs.md) too.
 | `town`, seed 73000 | One, unconfirmed. 6063c00d has it too. Not traced. |
 | `second_look.py`, seeds 73000 to 73002, with no options | One, with stalls and without. 6063c00d has one too. Not traced. |
 | `forgers`, seeds 73008 and 73013 | One each, unconfirmed. That is an attack, and a [known limit](bugs/forgers-frame-aircraft.md). |
+| `dead-calibrators`, seed 91000 | One. [Cured](bugs/strayed-clocks-refute-altitude.md). |
+| `forgers`, seeds 97003 and 97006, at 52931e26 | One each, unconfirmed |
+| `poor-coast`, seed 97007, and real timing, seed 4214, at 52931e26 | One each, the second confirmed. [Not traced](untraced.md). |
 
 ## Tracks
 
@@ -70,3 +73,62 @@ Pairs are 2335af33; ed8e1533, on fresh seeds: 95000 to 95002, and to 95031 for r
 
 The median in `jamming-drag` rose from 2.1 to 2.8 s, probably by [the margin for stopped drifts](bugs/error-under-680-m.md). Fewer are confirmed since [three forgers must not confirm](bugs/forgers-frame-aircraft.md).
 On real timing, 7; 5 of 192 spoofs opened an incident only as they ended. True positions there were 98.7; 99.8% inside a median radius of 0.17; 0.50 km, which now [allows for a false altitude](bugs/false-low-altitude-outside-radius.md).
+
+The simulated rows are from `benchmarks/detection.py everyday coasts jamming-drag --seeds 95000 95002`.
+
+## The whole run at 52931e26
+
+[The manual](../docs/detection.md#results) has its figures, on seeds from 97000. `everyday` has 93.96; 97.97, which is one episode short of each aim.
+All three real rows **miss** their aims in 30 s: jumps by 0.8, drags by 0.4 and entering spoofs by 3.5. [On these seeds, 2335af33 misses them too](cost-of-the-fixes.md#engine-5-against-2335af33-on-real-timing).
+We ran neither this nor the comparison with 2335af33 again after the engine's later fixes, up to 4e0a4fc5.
+
+## The figures that it replaced
+
+These are of engine 5 as dd058dbe recorded it, on seeds from 91000. `siege`, `lagging-shard` and the surveyed cases are of f5afc9b5, on seeds from 73000, and the real rows of 3fdc2e87, on 74000 to 74381.
+*Worst* counts neither ed8e1533 nor 52931e26. In `no-clocks`, 78% of honest messages were clean. With a false altitude, 0.4% were clean beyond their resolution.
+
+| case | episodes | in 5 s | in 30 s | worst | confirmed | honest messages clean | median resolution |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `everyday` | 1,920 | **94.4%** | **98.3%** | 94.2; 97.8 | 88% | 90% | 0.45 km |
+| of those, with 2 hearers | 70 | 31% | 74% | 31; 73 | | | |
+| with 3 | 79 | 72% | 92% | 63; 88 | | | |
+| with 4 | 63 | 89% | 97% | 81; 92 | | | |
+| with 5 or more | 1,708 | 98% | 100% | 98; 99.4 | | | |
+| `coast-8` | 237 | 51% | 83% | 51; 78 | 31% | 10% | 0.99 km |
+| `coast-14` | 366 | 70% | 87% | 70; 87 | 54% | 48% | 0.88 km |
+| `coast-22` | 378 | 83% | 95% | 82; 92 | 71% | 68% | 0.80 km |
+| `town`: 12 receivers within 4 km | 86 | 47% | 55% | 39; 50 | 48% | 5% | 50 km |
+| `rounded-surveyed`: sites listed to two decimals, after 40 minutes of traffic | 954 | 95% | 98% | 92; 98 | 97% | 90% | 0.46 km |
+| `careless-surveyed`: also a sixth kilometres out, and most heights wrong | 954 | 95% | 98% | 92; 98 | 97% | 90% | 0.46 km |
+
+| attack | case | episodes | in 5 s | in 30 s | worst |
+| --- | --- | --- | --- | --- | --- |
+| a jump of 5 km or more | `everyday` | 753 | 97% | 100% | 97; 99.7 |
+| the same, with every clock useless and 20 minutes of training | `no-clocks` | 124 | 93% | 99% | 88; 97 |
+| altitude 6 km out | `altitude` | 319 | 54% | 73% | 51; 72 |
+| every aircraft within 400 km of a coast circles one airport, for 48 minutes | `siege` | 391 | 68% | 93% | 61; 93 |
+| 90% of a small network is 3 km out by one offset, from a cold start | `shifted-3km` | 366 | 58% | 87% | 58; 87 |
+| 300 aircraft are sent to one airport as 15% of receivers drop out | `jamming` | 289 | 94% | 97% | 90; 94 |
+| the same, as a drag-off | `jamming-drag` | 847 | 85% | 93% | 76; 90 |
+
+| case | what happens | in 5 s | in 30 s | worst | honest messages clean |
+| --- | --- | --- | --- | --- | --- |
+| `outages` | About once a minute all frames stop for 6 to 30 s. Half of the time the clocks are forgotten too. | 63% | 99% | 59; 97 | 81% |
+| `dead-calibrators` | No clock or radio is published after the first 40 s. | 93% | 98% | 92; 98 | 84% |
+| `stalls` | A third to all of the feeds stall for 4 to 130 s, and then catch up. | 50% | 68% | 50; 68 | 50% |
+| `lagging-shard` | Half of the aircraft are judged up to 80 s late, against the newest model. | | | | 76% |
+
+| case | flight-hours | false incidents |
+| --- | --- | --- |
+| `honest` | 739 | 0 |
+| `sick`: restarts, clock jumps, gain steps and liars | 688 | 0 |
+| `poor-thin` and `poor-coast`: few copies, careless sites and sick receivers | 2,199 | 0 |
+| the honest flights of engine 5's cases above | 3,389 | 1, in `dead-calibrators` |
+| **together** | **7,015** | **1**: about 0.7 per 1,000 hours at most, at 95% confidence |
+| `forgers`: three neighbours forge timestamps to frame and invent aircraft | 1,019 | 0 |
+
+| well heard | spoofs | in 5 s | in 30 s | worst |
+| --- | --- | --- | --- | --- |
+| a jump of 2 km | 522 | 95.8% | 97.3% | 94.4; 95.9 |
+| dragged at 40 m/s | 492 | 62.8% | 91.7% | 61.1; 88.6 |
+| 200 km out on entering | 510 | 79.8% | 93.5% | 73.7; 90.2 |
