@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.sequencing.ordering import LONGEST_HOLD_S
 from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.floors import FLOOR
 from skywatch.core.intake.intake import Intake
@@ -20,7 +21,7 @@ from skywatch.testbed.simulator.scenario import JUMPS, SCENARIOS, Attack, Spoof
 from skywatch.testbed.simulator.simulation import START
 from tests.core.engine.failures import as_tables
 from tests.core.engine.test_promises import BREACHES
-from tests.core.engine.worlds import World, looping, repeating
+from tests.core.engine.worlds import World, looping, repeating, table
 
 SKY = replace(
     SCENARIOS["mixed"],
@@ -82,6 +83,11 @@ def draw(seed):
         failover=one_of(False, True),
         step_share=one_of(*[0.0] * 8, 0.5, 1.0),
     )
+
+
+def calm(seed):
+    """The seed's sky with no fault."""
+    return Mixture(seed, "none", 1.0, np.inf, 0.0, "sound", draw(seed).claims, False, False)
 
 
 def world_of(mixture):
@@ -192,35 +198,93 @@ class FailingOver(Pipeline):
         self._calibrator.resume(now, now)
 
 
-def run(mixture, world=None):
-    world = world or world_of(mixture)
-    batches, pipeline, outcomes = batches_of(world, mixture), FailingOver(world.model), []
+def outcomes_of(mixture, world, batches):
+    pipeline = FailingOver(world.model)
     for tick, (batch, now) in enumerate(zip(batches, world.times, strict=True)):
         if mixture.failover and tick == 600:
             pipeline.fail_over(now)
-        outcomes.append(pipeline.judge(batch, now))
-    return as_tables(world, batches, outcomes)
+        yield pipeline.judge(batch, now)
 
 
+def run(mixture, world=None):
+    """Returns a database of what was sent, heard and judged, which `WRONG` can be asked of."""
+    world = world or world_of(mixture)
+    batches = batches_of(world, mixture)
+    db = as_tables(world, batches, [*outcomes_of(mixture, world, batches)])
+    db.register("frame_rows", table(world.frames[["id", "server_time"]]))
+    db.execute(DATED.format(frames=len(world.frames)))
+    return db
+
+
+def count(mixture, queries):
+    """Returns how many rows each of these named queries finds in the mixture's world."""
+    db = run(mixture)
+    return {name: db.sql(each).count("*").fetchall()[0][0] for name, each in queries.items()}
+
+
+DATED = """
+alter table verdicts add column if not exists time_basis text;
+-- `unlagged` is when it would have come with no lag on its line.
+create table heard as select c.*, f.server_time as unlagged
+    from copies c join frame_rows f on f.id = c.id % {frames};
+-- Each verdict with its nearest sending. `least_s` is the delay that all feeds have always had.
+create table dated as select d.*, least_s from (
+    select v.id, v.bytes, v.time, issued, time_basis, counted, seq is null as late,
+        arg_min(s.time, abs(s.time - v.time)) as sent
+    from verdicts v join sent s using (bytes)
+    join (select bytes, max(clock) > 0 as counted from copies group by bytes) using (bytes)
+    where revision = 0 group by all
+) d asof join (
+    select seen, min(seen - sent) over (order by seen) as least_s from paired where seen > sent
+) l on d.issued >= l.seen;
+"""
+UNCOUNTED = "bytes not in (select bytes from copies where clock > 0)"
 WRONG = {
     "short": BREACHES["no verdict"],
-    "twice": "from counts where sent = 1 and judged > 1",
-    "spare repeat": "from counts where sent > 1 and judged > if(counterless, copies, sent)",
+    "second seq": "from counts where numbered > sent and (sent = 1 or not counterless)",
+    "spare": f"""
+        from counts
+        where judged > if(counterless and (sent > 1 or {UNCOUNTED}), copies, sent)""",
+    "2 s unjudged": f"""
+        select h.id, h.bytes, unlagged, given, issued as last_issued from heard h
+        asof left join verdicts v on h.bytes = v.bytes and given + {LONGEST_HOLD_S} >= issued
+        where clock = 0 and flags & 12 = 0  -- neither a backlog nor an echo
+        and issued < unlagged - 4  -- the simulator's own feeds take up to 2 s""",
     "order": "select distinct a from ({}\n) t(a, b)".format(
         BREACHES["after a message that was both sent and seen later"]
     ),
     "by counter": BREACHES["a seq against one connection's counter"],
-    "postdated": BREACHES["dated after its first arrival, by more than keeps the times in order"],
     "after_seq": f"select distinct id from ({BREACHES['a wrong after_seq']})",
-    "misdated": """
-        from paired p asof join (
-            select seen, min(seen - sent) over (order by seen) as least_s from paired
-            where seen > sent
-        ) l on p.issued >= l.seen
-        where clocked and time not between sent - 1 and sent + least_s + 1""",
-    "outvoted": "from paired where outvoted and error_m < 300",
+    "seq skipped": BREACHES["a seq skipped or used twice"],
+    "postdated": BREACHES["dated after its first arrival, by more than keeps the times in order"],
+    "early": "from dated where time < sent - 1",
+    "before its run": f"""
+        select distinct d.id from dated d join copies using (bytes)
+        where time < greatest({START}, sent - nullif(clock, 0) / {COUNTS_PER_S}) - 1""",
+    "false sent": """
+        from dated
+        where time_basis = 'sent' and time not between sent - 1 and sent + least_s + 1""",
     "false alert": """
         select aircraft from alerts
         except select printf('%06x', head & 16777215) from sent_rows where error_m > 300""",
 }
-"""`misdated` allows for the delay that every copy so far has had, which nothing can show."""
+"""Each finds the breaches of one promise. Whatever its basis, no `time` may be `early`."""
+COSTS = {
+    "uncounted twice": f"from counts where sent = 1 and judged > 1 and {UNCOUNTED}",
+    "unjudged repeats": "select unnest(range(judged, sent)) from counts",
+    "outvoted": "from paired where outvoted and error_m < 300",
+    "misdated": """
+        from dated semi join paired using (id)
+        where counted and time not between sent - 1 and sent + least_s + 1""",
+    "late": "from verdicts where seq is null",
+}
+"""What the interface allows, and less is better."""
+GAINS = {
+    "messages": "from sent",
+    "counted": "from dated where counted",
+    "of those, sent": "from dated where counted and time_basis = 'sent'",
+    "after_seq told": "from verdicts where after_seq is not null",
+    "clean": "from verdicts where verdict = 'clean' and revision = 0",
+    "suspect": "from verdicts where verdict = 'suspect' and revision = 0",
+    "alerted": "select distinct aircraft from alerts",
+}
