@@ -71,31 +71,40 @@ class Spoofer:
             return
         near = apart_m(*scenario.centre, flights["lat"], flights["lon"]) < siege.radius_km * 1000
         for slot in np.flatnonzero(~near & (flights["end_s"] > from_s)):
-            episode = self.episodes[number := flights["episode"][slot]]
-            if episode.jammed:
-                flights["end_s"][slot] = from_s
-                self.episodes[number] = episode._replace(end=float(from_s))
+            if self.episodes[flights["episode"][slot]].jammed:
+                self.release(int(slot), float(from_s))
         victims = self._victims()
         for slot in victims[near[victims] & (flights["key"][victims] % 1000 < 1000 * siege.share)]:
             attack = replace(siege.attack, entering=not flights["sent"][slot])
-            self._spoof(slot, attack, from_s, left_s, self._siege_bearing, jammed=True)
+            self._spoof(slot, attack, from_s, left_s, self._siege_bearing, scenario.centre)
             flights["drag_from_s"][slot] = scenario.quiet_s
+
+    def capture(
+        self, slot: int, attack: Attack, at_s: float, bearing: float, source: tuple[float, float]
+    ) -> None:
+        """Spoof a flight from a transmitter at this place, until it is released."""
+        self._spoof(slot, attack, at_s, self._scenario.duration_s + 1 - at_s, bearing, source)
+
+    def release(self, slot: int, at_s: float) -> None:
+        flight = self._traffic.flights[slot]
+        flight["end_s"], number = at_s, flight["episode"]
+        self.episodes[number] = self.episodes[number]._replace(end=at_s)
 
     def _victims(self) -> Array:
         flights = self._traffic.flights
         untouched = (flights["episode"] < 0) & (flights["forgery"] == 0)
-        untouched &= flights["no_fix_end_s"] == 0
+        untouched &= (flights["no_fix_end_s"] == 0) & (flights["source"] < 0)
         return np.flatnonzero(untouched & ~flights["twin"] & ~flights["landed"])
 
     def _jam(self, jamming: Jamming, at_s: float) -> None:
-        flights, victims = self._traffic.flights, self._victims()
-        away_m = apart_m(*self._scenario.centre, flights["lat"][victims], flights["lon"][victims])
+        flights, victims, centre = self._traffic.flights, self._victims(), self._scenario.centre
+        away_m = apart_m(*centre, flights["lat"][victims], flights["lon"][victims])
         bearing = self._rng.uniform(0, math.tau)
         for rank, slot in enumerate(victims[np.argsort(away_m)[: jamming.aircraft]], 1):
             if len(self.outages) < round(rank * jamming.no_fix):
                 self._take_fix(flights[slot], jamming, at_s)
             else:
-                self._spoof(slot, jamming.attack, at_s, jamming.lasts_s, bearing, jammed=True)
+                self._spoof(slot, jamming.attack, at_s, jamming.lasts_s, bearing, centre)
 
     def _take_fix(self, flight: Record, jamming: Jamming, at_s: float) -> None:
         onset_s, end_s = (at_s + self._rng.uniform(0, jamming.spread_s, 2)).tolist()
@@ -110,7 +119,7 @@ class Spoofer:
         at_s: float,
         lasts_s: float,
         bearing: float,
-        jammed: bool = False,
+        source: tuple[float, float] | None = None,  # if it spoofs a whole area
     ) -> None:
         flight = self._traffic.flights[slot]
         flight["silent_s"], onset_s = at_s, at_s + attack.gap_s
@@ -124,10 +133,10 @@ class Spoofer:
         if attack.kind == Spoof.ALTITUDE and flight["alt_m"] > 1000 * attack.size + 2000:
             flight["size"] = -attack.size
         if attack.kind == Spoof.AIRPORT:
-            lat, lon = self._scenario.centre if jammed else (flight["lat"], flight["lon"])
+            lat, lon = source or (flight["lat"], flight["lon"])
             flight["anchor_lat"], flight["anchor_lon"] = self._airport(lat, lon, bearing, attack)
         flight["episode"] = len(self.episodes)
-        onset = float(onset_s)
+        onset, jammed = float(onset_s), source is not None
         aircraft = int(flight["head"]) & 0xFFFFFF
         self.episodes.append(Episode(aircraft, attack, onset, onset + float(lasts_s), jammed))
 

@@ -10,6 +10,7 @@ from skywatch.testbed.simulator.squitter import position_body, unplaced_body, ve
 
 _SILENT_GAP_S = 15.0  # a longer gap in a real trajectory is kept as a silence
 _INERTIAL_VELOCITY = 0.3  # the share of aircraft whose velocity stays true while they are spoofed
+_DEGRADED_ERROR_M = 50.0
 _GROWING_S = 60.0  # half of all inertial errors build up over this long, and half appear at once
 
 
@@ -45,13 +46,26 @@ def lose_fix(flight: Record, message: Record) -> bool:
 
 
 @inner
+def nacp_of(flight: Record, time_s: float) -> int:
+    if flight.no_fix_s <= time_s < flight.no_fix_end_s:
+        return int(flight.no_fix_nacp)
+    return int(flight.degraded_nacp if _is_degraded(flight, time_s) else flight.nacp)
+
+
+@inner
+def _is_degraded(flight: Record, time_s: float) -> bool:
+    return bool(flight.degraded_s <= time_s < flight.degraded_end_s)
+
+
+@inner
 def _pressure_altitude_m(flight: Record) -> float:
     return float(flight.alt_m * flight.baro_scale + flight.baro_offset_m)
 
 
 @inner
 def _claim(flight: Record, message: Record, spoofed: bool) -> None:
-    now_s, type_code, raised_m = flight.next_s, flight.type_code, 0.0
+    now_s, raised_m = flight.next_s, 0.0
+    type_code = flight.degraded_code if _is_degraded(flight, now_s) else flight.type_code
     lat, lon = _navigated(flight, now_s)
     east_m_s = flight.speed_m_s * math.sin(flight.heading)
     north_m_s = flight.speed_m_s * math.cos(flight.heading)
@@ -82,8 +96,9 @@ def _navigated(flight: Record, now_s: float) -> tuple[float, float]:
     """An honest position: a little stale, and a little off."""
     age_s = flight.latency_s + (now_s + uniform(flight.key, 5)) % flight.fix_period_s
     behind_m = flight.speed_m_s * age_s
-    east_m = flight.gnss_error_m * wobble(mix(flight.key, 6), now_s / 60)
-    north_m = flight.gnss_error_m * wobble(mix(flight.key, 7), now_s / 60)
+    error_m = flight.gnss_error_m + _DEGRADED_ERROR_M * _is_degraded(flight, now_s)
+    east_m = error_m * wobble(mix(flight.key, 6), now_s / 60)
+    north_m = error_m * wobble(mix(flight.key, 7), now_s / 60)
     east_m -= behind_m * math.sin(flight.heading)
     north_m -= behind_m * math.cos(flight.heading)
     return shifted(flight.lat, flight.lon, east_m, north_m)

@@ -8,7 +8,7 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.testbed.simulator.avionics import lose_fix, speak
 from skywatch.testbed.simulator.chance import mix, normal, uniform
-from skywatch.testbed.simulator.chatter import chatter
+from skywatch.testbed.simulator.chatter import chatter, reply_only
 from skywatch.testbed.simulator.earth import east_north_m, shifted, towards
 
 
@@ -44,6 +44,12 @@ FLIGHT = np.dtype(
         ("drag_from_s", "f8"),
         *((name, "f8") for name in ("mishap_s", "mishap_end_s", "mishap_m", "mishap_bearing")),
         *((name, "f8") for name in ("no_fix_s", "no_fix_end_s")),
+        *((name, "f8") for name in ("degraded_s", "degraded_end_s")),
+        *((name, "f8") for name in ("off_s", "off_end_s")),  # its ADS-B is, while Mode S goes on
+        ("course_key", "i8"),  # decides its doglegs; a formation shares one
+        ("source", "i1"),  # that it is suffering from; -1 if none
+        *((name, "u1") for name in ("nacp", "no_fix_nacp")),  # these may be `USUAL_NACP`
+        *((name, "u1") for name in ("degraded_code", "degraded_nacp")),
         *((name, "u1") for name in ("spoof", "spoofed_code", "mishap", "forgery", "loss")),
         *((name, "u1") for name in ("craft", "antennas")),
         ("twin", "?"),  # it shares its address
@@ -106,6 +112,8 @@ def transmit(
 def _beat(flight: Record, messages: Array, position: int, all_frames: bool) -> int:
     """Complete what the flight sends with the position in that row. Returns how many frames."""
     message = messages[position]
+    if flight.off_s <= message.time < flight.off_end_s:
+        return int(reply_only(flight, message))
     has_fix = not flight.no_fix_s <= message.time < flight.no_fix_end_s
     message.chatters, message.other = all_frames or not has_fix, False
     if not message.chatters:
@@ -132,12 +140,14 @@ def _fly(flight: Record, interval_s: float) -> None:
         if flight.craft == Craft.HELICOPTER and flight.key & 1:
             speed_m_s = 0.0
     else:
-        leg = int(flight.next_s / (300.0 if airliner else 90.0) + uniform(flight.key, 2))
-        dogleg = normal(mix(flight.key, 3), leg) * (0.2 if airliner else 0.6) * (left_m > 8e3)
+        leg = int(flight.next_s / (300.0 if airliner else 90.0) + uniform(flight.course_key, 2))
+        dogleg = (
+            normal(mix(flight.course_key, 3), leg) * (0.2 if airliner else 0.6) * (left_m > 8e3)
+        )
         turn = math.atan2(east_m, north_m) + dogleg - flight.heading
         turn -= math.tau * math.floor(turn / math.tau + 0.5)
     if flight.weaves:
-        phase_s = flight.next_s + 120.0 * uniform(flight.key, 40)
+        phase_s = flight.next_s + 120.0 * uniform(flight.course_key, 40)
         turn = (phase_s % 60.0 < 40.0) * (math.pi if phase_s % 120.0 < 60.0 else -math.pi)
     flight.heading += _within(turn, turn_rad_s * interval_s)
     flight.speed_m_s += _within(speed_m_s - flight.speed_m_s, interval_s)

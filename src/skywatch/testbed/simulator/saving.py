@@ -20,6 +20,8 @@ from skywatch.testbed.simulator.attacks import Episode, Outage
 from skywatch.testbed.simulator.faults import FAULT
 from skywatch.testbed.simulator.flight import MESSAGE
 from skywatch.testbed.simulator.simulation import Simulation
+from skywatch.testbed.simulator.sources import TrueSource
+from skywatch.testbed.simulator.spells import TrueSpell
 
 _FORMAT = "truth/2"
 _ADDED = {"truth/1": ("mishap", "forgery"), _FORMAT: ()}
@@ -46,6 +48,8 @@ class _Run(msgspec.Struct):
     episodes: list[Episode]
     scenario: str
     outages: list[Outage] = []
+    sources: list[TrueSource] = []
+    spells: list[TrueSpell] = []
 
 
 def columns(rows: Array, names: list[str] = _MESSAGE_COLUMNS) -> pa.Table:
@@ -77,9 +81,8 @@ def truth_writer(folder: Path, simulation: Simulation) -> Iterator[Callable[[Arr
     receivers = columns(simulation.receivers, _RECEIVER_COLUMNS).add_column(0, "id", [truth.ids])
     pq.write_table(receivers, folder / "receivers.parquet")
     pq.write_table(columns(truth.faults, list(FAULT.names or ())), folder / "faults.parquet")
-    run = _Run(
-        _FORMAT, truth.trained, truth.episodes, repr(simulation.scenario), simulation.outages
-    )
+    struck = simulation.outages, simulation.sources, simulation.spells
+    run = _Run(_FORMAT, truth.trained, truth.episodes, repr(simulation.scenario), *struck)
     (folder / "run.json").write_bytes(msgspec.json.encode(run))
 
 

@@ -106,6 +106,21 @@ class Siege:
     lasts_s: _Positive = 86_400.0  # from the end of `quiet_s`
 
 
+@dataclass(frozen=True)
+class Source:
+    """A jammer or a spoofer on the ground. Radio decides whom it strikes: see sources.py."""
+
+    east_km: float = 0.0  # of the world's centre
+    north_km: float = 0.0
+    reach_km: _Positive = 200.0  # at which a typical receiver in plain view of it loses its fix
+    on_s: tuple[tuple[float, float], ...] = ((120.0, 1e9),)  # from and until, in the run's seconds
+    beam_deg: Annotated[float, msgspec.Meta(ge=0, le=360)] = 0.0  # its width; 0 for all round
+    bearing_deg: float = 0.0  # of the beam
+    skyline_deg: _Amount = 0.1  # the typical height of the hills round it
+    attack: Attack | None = None  # if set, it is a spoofer
+    captures: _Share = 0.7  # of a spoofer's victims; the others lose their fix
+
+
 _LOSSES = (*[Loss.TYPE_CODE_0] * 4, Loss.BLANK, Loss.NOTHING)
 
 
@@ -154,6 +169,8 @@ class Scenario:
     slow_fixes: _Share = 0.05  # of flights: one fix a second, so they often repeat their bytes
     turning: _Share = 0.0  # of flights: those that bank for 40 s of each minute, left and right
     broken_gps: _Share = 0.0  # of flights: those that never have a fix
+    poor_transponders: _Share = 0.0  # of flights: those whose NIC or NACp is always low
+    formations: _Count = 0  # of three to eight aircraft, which switch ADS-B off together
     losses: Annotated[tuple[Loss, ...], msgspec.Meta(min_length=1)] = _LOSSES  # one for each flight
     routes: Path | None = None  # trajectories as `traffic` saves them, in place of invented ones
     spoofed_flight: Path | None = None  # the same format; flown by one of the aircraft
@@ -168,6 +185,9 @@ class Scenario:
     attack_s: _Positive = 120.0
     jamming: Jamming | None = None
     siege: Siege | None = None
+    sources: Annotated[tuple[Source, ...], msgspec.Meta(max_length=100)] = ()
+    gps_failures_per_hour: _Amount = 0.0  # for each aircraft: no fix or a poor one, for minutes
+    switch_offs_per_hour: _Amount = 0.0  # the same, of ADS-B
     mishaps: tuple[Mishap, ...] = tuple(Mishap)  # taken in turn
     mishaps_per_hour: _Amount = 0.0  # for each aircraft
     routine_faults: bool = True  # autogain, restarts and lost samples, at their real rates
@@ -236,12 +256,34 @@ _TOWN = replace(
     attacks_per_minute=4,
 )
 
+_LOOK_ALIKES = Scenario(
+    receivers=120,
+    copies=4,
+    aircraft=450,
+    all_frames=True,
+    other_frames=0,
+    quiet_s=20,
+    broken_gps=0.02,
+    poor_transponders=0.05,
+    formations=2,
+    gps_failures_per_hour=0.2,
+    switch_offs_per_hour=0.1,
+    mishaps_per_hour=0.2,
+)
+_SOURCES = (
+    Source(-400, -350, on_s=((120, 300), (480, 1e9))),
+    Source(400, -300, 300, ((0, 1e9),), beam_deg=70, bearing_deg=20),
+    Source(0, 450, 150, ((200, 420),), attack=Attack(Spoof.AIRPORT)),
+)
+
 SCENARIOS = {
     "honest": Scenario(),
     "mixed": Scenario(attacks=MIXED),
     "jamming": Scenario(jamming=Jamming()),
     "no-fix": Scenario(jamming=Jamming(no_fix=1)),
     "jamming-mixed": Scenario(jamming=Jamming(no_fix=2 / 3)),
+    "look-alikes": _LOOK_ALIKES,
+    "sources": replace(_LOOK_ALIKES, sources=_SOURCES),
     "everyday": _EVERYDAY,
     "rounded": replace(_EVERYDAY, rounded=1),
     "careless": replace(_EVERYDAY, rounded=1, vague=1 / 6, wrong_heights=0.75),

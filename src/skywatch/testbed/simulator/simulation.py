@@ -8,6 +8,7 @@ from functools import partial
 from typing import Any, Final, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from skywatch.base.jit import Array
 from skywatch.core.intake.records import FRAME
@@ -19,9 +20,13 @@ from skywatch.testbed.simulator.earth import towards
 from skywatch.testbed.simulator.faults import plan_faults
 from skywatch.testbed.simulator.flight import MESSAGE
 from skywatch.testbed.simulator.hearing import Channel, Sky, sky_of
+from skywatch.testbed.simulator.interference import Interference
+from skywatch.testbed.simulator.look_alikes import LookAlikes
 from skywatch.testbed.simulator.mishaps import Mishaps
 from skywatch.testbed.simulator.reducing import reduced
 from skywatch.testbed.simulator.scenario import Scenario
+from skywatch.testbed.simulator.sources import TrueSource
+from skywatch.testbed.simulator.spells import Chronicle, TrueSpell
 from skywatch.testbed.simulator.traffic import Traffic
 from skywatch.testbed.simulator.world import make_world, operator_regions
 
@@ -72,6 +77,9 @@ class Simulation:
         self._traffic = Traffic(scenario, self._world)
         self._spoofer = Spoofer(scenario, self._world, self._traffic)
         self._mishaps = Mishaps(scenario, self._traffic)
+        self._look_alikes = LookAlikes(scenario, self._traffic)
+        self._interference = Interference(scenario, self._traffic, self._spoofer)
+        self._chronicle = Chronicle(self._traffic.flights)
         self.sent: Array = np.zeros(0, MESSAGE)
         """The latest second's messages and other frames, in seconds from `start`."""
 
@@ -117,6 +125,20 @@ class Simulation:
             for aircraft, onset, end in self._spoofer.outages
         ]
 
+    @property
+    def sources(self) -> list[TrueSource]:
+        return [each.truth(self.start) for each in self._interference.transmitters]
+
+    @property
+    def spells(self) -> list[TrueSpell]:
+        """Those begun so far, whatever caused them."""
+        return [
+            replace(
+                each, since=each.since + self.start, until=each.until and each.until + self.start
+            )
+            for each in self._chronicle.spells
+        ]
+
     def __iter__(self) -> Iterator[Second]:
         waiting = nothing = np.zeros(0, FRAME)
         given, sent = 0, self._ahead(map(self._send, range(self.scenario.duration_s)))
@@ -142,6 +164,9 @@ class Simulation:
         if self.scenario.siege:
             self._spoofer.besiege(self.scenario.siege, from_s)
         self._mishaps.second(from_s)
+        self._look_alikes.second(from_s)
+        self._interference.second(from_s)
+        self._chronicle.second(from_s)
         return (messages := self._traffic.second(from_s)), sky_of(messages)
 
     def _hear(self, from_s: int, messages: Array, sky: Sky) -> tuple[Array, Array]:

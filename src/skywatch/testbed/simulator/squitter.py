@@ -10,7 +10,9 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner, kernel
 
 DF17, DF18, ALL_CALL = 0x8D, 0x90, 0x5D
-STATUS = 0xF8_2100_0200_49B8
+STATUS, TARGET_STATE = 0xF8_2100_0200_49B8, 0xEA_4288_6001_5F88
+USUAL_NACP = 15
+"""A reserved value. It stands for the NACp that those two have, which is 9 and 10."""
 FOOT_M = 0.3048
 _KNOT_M_S = 1852 / 3600
 
@@ -62,6 +64,13 @@ def velocity_body(east_m_s: float, north_m_s: float) -> int:
 @inner
 def _knots(m_s: float) -> int:
     return (m_s < 0) << 10 | min(int(abs(m_s) / _KNOT_M_S + 1.5), 1023)
+
+
+@inner
+def with_nacp(body: int, nacp: int) -> int:
+    """Returns an operational status or a target state that gives this accuracy."""
+    shift = 8 if body >> 51 == 31 else 13
+    return body if nacp == USUAL_NACP else body & ~(15 << shift) | nacp << shift
 
 
 def callsign_of(address: int) -> str:

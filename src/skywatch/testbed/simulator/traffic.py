@@ -11,7 +11,7 @@ from skywatch.testbed.simulator.chatter import MOST_IN_A_BEAT
 from skywatch.testbed.simulator.earth import apart_m, east_north_m, shifted, towards
 from skywatch.testbed.simulator.flight import FLIGHT, MESSAGE, Craft, join_routes, transmit
 from skywatch.testbed.simulator.scenario import Scenario
-from skywatch.testbed.simulator.squitter import DF17, DF18
+from skywatch.testbed.simulator.squitter import DF17, DF18, USUAL_NACP
 from skywatch.testbed.simulator.world import World
 
 
@@ -19,6 +19,7 @@ class Traffic:
     def __init__(self, scenario: Scenario, world: World) -> None:
         self._scenario, self._world = scenario, world
         self._rng = np.random.default_rng([scenario.seed, 4])
+        self._rating_rng = np.random.default_rng([scenario.seed, 23])
         self._first_address = int(self._rng.integers(1 << 23))
         self._flown = 0
         routes = real.unbroken(real.read_routes(scenario.routes)) if scenario.routes else []
@@ -44,6 +45,18 @@ class Traffic:
         count = transmit(self.flights, self.fixes, from_s + 1.0, messages, all_frames)
         return messages.take(np.argsort(messages["time"][:count]))
 
+    def sound(self, from_s: int) -> Array:
+        """Returns which flights have an address of their own, and no lasting trouble yet to end."""
+        flights = self.flights
+        ends = "end_s", "no_fix_end_s", "degraded_end_s", "off_end_s"
+        is_over = np.maximum.reduce([flights[name] for name in ends]) <= from_s
+        return np.asarray(is_over & ~flights["twin"] & (flights["forgery"] == 0))
+
+    def take_fix(self, slot: int, since_s: float, until_s: float) -> None:
+        """Meanwhile its NACp says that its accuracy is unknown."""
+        flight = self.flights[slot]
+        flight["no_fix_s"], flight["no_fix_end_s"], flight["no_fix_nacp"] = since_s, until_s, 0
+
     def rename(self, flights: Array) -> None:
         """Make these flights new to anyone listening."""
         flights["number"] = self._flown + np.arange(len(flights))
@@ -55,9 +68,11 @@ class Traffic:
         rng, count = self._rng, len(slots)
         flights = np.zeros(count, FLIGHT)
         flights["key"], flights["episode"] = keys(rng, count), -1
+        flights["course_key"], flights["source"] = flights["key"], -1
         flights["next_s"] = now_s + rng.uniform(0, 0.5, count)
         flights["craft"] = rng.choice(3, count, p=[0.8, 0.15, 0.05])
         _equip(rng, flights, self._scenario)
+        _rate(self._rating_rng, flights, self._scenario.poor_transponders)
         self.rename(flights)
         if self._scenario.routes:
             route = rng.integers(len(self._route_edges) - 1, size=count)
@@ -114,6 +129,19 @@ class Traffic:
     def _airports(self, share: Array | None, count: int) -> Array:
         share = self._world.airport_share if share is None else share
         return self._rng.choice(len(share), count, p=share)
+
+
+def _rate(rng: np.random.Generator, flights: Array, poor_share: float) -> None:
+    """The figures that each gives when its fix is poor: a low NIC, a low NACp, or both."""
+    count = len(flights)
+    shows = rng.choice(3, count, p=[0.25, 0.25, 0.5])
+    poor_code, poor_nacp = rng.integers(13, 19, count), rng.integers(0, 8, count)
+    flights["degraded_code"] = np.where(shows == 1, flights["type_code"], poor_code)
+    flights["degraded_nacp"] = np.where(shows == 0, USUAL_NACP, poor_nacp)
+    is_old = rng.random(count) < poor_share
+    flights["type_code"][is_old] = flights["degraded_code"][is_old]
+    flights["nacp"] = np.where(is_old, flights["degraded_nacp"], USUAL_NACP)
+    flights["no_fix_nacp"] = flights["nacp"]
 
 
 def _equip(rng: np.random.Generator, flights: Array, scenario: Scenario) -> None:
