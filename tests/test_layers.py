@@ -8,6 +8,7 @@ import pytest
 import skywatch
 
 # In each package, from the top down. Each may import only those after it.
+# Migrations stand outside the order, since each serves the layer that calls it.
 LAYERS = {
     "skywatch": "cli testbed client offline live history formats cluster storage core base",
     "skywatch.core": "coverage second_look learning engine intake model",
@@ -28,7 +29,7 @@ def imports(path):
 def test_no_folder_imports_one_above_it(package):
     root, layers = Path(skywatch.__file__).parents[1], LAYERS[package].split()
     root = root.joinpath(*package.split("."))
-    assert {path.parent.name for path in root.glob("*/__init__.py")} == set(layers)
+    assert {path.parent.name for path in root.glob("*/__init__.py")} - {"migrations"} == set(layers)
     upward = [
         f"{path.relative_to(root)} imports {name}"
         for depth, layer in enumerate(layers)

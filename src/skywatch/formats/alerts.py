@@ -65,9 +65,15 @@ class AreaEvent(msgspec.Struct, frozen=True, kw_only=True):
     kind: Literal["spoofing", "jamming"] = "spoofing"  # jamming may hold spoofed aircraft too
     no_fix_count: int = 0  # of its aircraft; one that lost its fix and was spoofed counts in both
     spoofed_count: int | None = None
-    renewed: float | None = None  # when its jamming first spoofed
+    renewed: float | None = None  # when it last changed so much that marks lapse
     unheard: bool = False  # neither the attack nor its end has been heard since `spoofed_until`
     ending: Literal["recovered", "unheard"] | None = None  # None too if it merged
+    renewal: Literal["grew", "moved", "resumed", "spoofs"] | None = None  # how it changed then
+    degraded_count: int = 0
+    opened: float | None = None  # when its first notice was issued
+    source_lat: float | None = None  # a 95% circle round its transmitter
+    source_lon: float | None = None
+    source_radius_km: float | None = None
 
 
 class Jam(msgspec.Struct, frozen=True, kw_only=True):

@@ -8,6 +8,7 @@ from skywatch.base.packing import pack, unpack
 from skywatch.formats.alerts import Delivery, Jam, Notice
 from skywatch.formats.coverage import GapNotice
 from skywatch.formats.reports import Account
+from skywatch.formats.spells import Spell
 
 FORMAT: Final = "alerts/3"
 _EARLIER_FORMATS: Final = "alerts/1", "alerts/2"  # the same, without some fields that have defaults
@@ -39,6 +40,7 @@ class Step(msgspec.Struct, Generic[_State], frozen=True):
     gaps: list[GapNotice] = []
     gap_seqs: dict[str, int] = {}  # as `seqs`
     accounts: list[Account] = []
+    spells: list[Spell] | None = None  # None if an earlier release wrote the step
 
 
 def encode_step(step: Step[Any]) -> bytes:

@@ -1,0 +1,142 @@
+"""Spells, as they are saved, served and tabulated. See docs/events.md."""
+
+from collections.abc import Iterable
+from typing import Any, Final, Literal, Self, TypeAlias
+
+import msgspec
+import pyarrow as pa
+from msgspec.structs import asdict, replace
+
+from skywatch.formats.alerts import Alert
+from skywatch.formats.reports import Place
+
+Effect: TypeAlias = Literal["spoofed", "no_fix", "degraded"]
+
+_COLUMNS: Final = pa.schema(
+    [
+        *((name, pa.string()) for name in ("aircraft", "callsign", "incident", "area_event")),
+        ("effect", pa.string()),
+        *((name, pa.float64()) for name in ("since", "until", "last_seen")),
+        ("ending", pa.string()),
+        *((name, pa.float64()) for name in ("lat", "lon", "radius_km")),
+        ("altitude_ft", pa.int64()),
+        *((f"recovered_{name}", pa.float64()) for name in ("lat", "lon", "radius_km")),
+    ]
+)
+
+
+class Spell(msgspec.Struct, array_like=True):
+    """One aircraft's unbroken time under one effect.
+
+    It is saved several times, and `after` adds each version to those before it. One that has
+    ended `unheard` goes on again if its aircraft is next heard under the same effect.
+    """
+
+    aircraft: str
+    effect: Effect
+    since: float
+    last_seen: float  # when it was last heard under this effect
+    ending: Literal["recovered", "unheard"] | None = None
+    callsign: str | None = None
+    incident: str | None = None
+    area_event: str | None = None
+    struck: Place | None = None  # where it really was at `since`
+    last: Place | None = None  # the newest place that is known of it under this effect
+    levels_ft: tuple[int, int] | None = None  # the lowest and the highest
+    operators: frozenset[str] = frozenset()  # who were sent its aircraft meanwhile
+    seen_to_begin: bool = False  # else `since` is only when it was first heard so
+    witnessed: bool = False  # it is more than one feeder's word, and so counts as evidence
+    heard: tuple[float, float] = (0.0, 0.0)  # roughly, when it began; never published
+
+    @classmethod
+    def of(cls, alert: Alert, operators: Iterable[str] = ()) -> Self:
+        """All that one alert tells of its incident's spell."""
+        since = min(alert.spoofed_from or alert.time, alert.last_suspect)
+        spell = cls(alert.aircraft, "spoofed", since, alert.last_suspect, None, alert.callsign)
+        spell.incident, spell.area_event = alert.incident, alert.area_event
+        spell.operators, spell.heard = frozenset(operators), (alert.heard_lat, alert.heard_lon)
+        spell.seen_to_begin = spell.witnessed = True
+        if alert.state == "closed":
+            spell.ending = "unheard" if alert.ending == "unheard" else "recovered"
+            return spell
+        spell.flew_at(alert.altitude_ft)
+        if alert.true_lat is not None and alert.true_lon is not None:
+            where = alert.true_lat, alert.true_lon, alert.true_radius_km
+            spell.was_at(Place(alert.time, *where, alert.altitude_ft))
+        return spell
+
+    @property
+    def key(self) -> str:
+        """The same in every version of the spell. It begins with the aircraft's address."""
+        return f"{self.aircraft}-{self.effect}-{self.since:.3f}"
+
+    @property
+    def until(self) -> float | None:
+        return self.last_seen if self.ending else None
+
+    def after(self, earlier: Self) -> Self:
+        """This version, with whatever only the earlier one knew."""
+        whole = replace(
+            earlier,
+            last_seen=max(self.last_seen, earlier.last_seen),
+            ending=self.ending,
+            callsign=self.callsign or earlier.callsign,
+            area_event=self.area_event or earlier.area_event,
+            operators=self.operators | earlier.operators,
+            witnessed=self.witnessed or earlier.witnessed,
+        )
+        if self.struck:
+            whole._began_at(self.struck)
+        if self.last:
+            whole.was_at(self.last)
+        for altitude_ft in self.levels_ft or ():
+            whole.flew_at(altitude_ft)
+        return whole
+
+    def was_at(self, place: Place) -> None:
+        """Take in a true position. One near the start also says where it was struck."""
+        if not self.last or place.time > self.last.time:
+            self.last = place
+        if (apart_s := abs(place.time - self.since)) <= _PLACES_START_S:
+            radius_km = round((place.radius_km or 0.0) + _FASTEST_KM_S * apart_s, 2)
+            self._began_at(replace(place, time=self.since, radius_km=radius_km))
+        self.flew_at(place.altitude_ft)
+
+    def flew_at(self, altitude_ft: int | None) -> None:
+        if altitude_ft is not None:
+            lowest, highest = self.levels_ft or (altitude_ft, altitude_ft)
+            self.levels_ft = min(lowest, altitude_ft), max(highest, altitude_ft)
+
+    def told(self) -> dict[str, Any]:
+        """The fields that an operator is shown."""
+        struck, last = self.struck, self.last
+        is_near_end = last and self.last_seen - last.time <= _PLACES_END_S
+        recovered = last if self.ending == "recovered" and is_near_end else None
+        told = asdict(self) | {"until": self.until}
+        for name in ("lat", "lon", "radius_km", "altitude_ft"):
+            told[name] = getattr(struck, name, None)
+            told[f"recovered_{name}"] = getattr(recovered, name, None)
+        return {name: told[name] for name in _COLUMNS.names}
+
+    def _began_at(self, place: Place) -> None:
+        if not self.struck or (place.radius_km or 0.0) < (self.struck.radius_km or 0.0):
+            self.struck = place
+
+
+_FASTEST_KM_S: Final = 0.3
+_PLACES_START_S: Final = 120.0
+_PLACES_END_S: Final = 5.0
+
+
+def whole_spells(versions: Iterable[Spell]) -> list[Spell]:
+    """Each spell once, from its versions in the order that they were saved."""
+    spells: dict[str, Spell] = {}
+    for spell in versions:
+        key = spell.key
+        spells[key] = spell.after(spells[key]) if key in spells else spell
+    return [*spells.values()]
+
+
+def spell_table(versions: Iterable[Spell]) -> pa.Table:
+    """One row for each spell, as last known."""
+    return pa.Table.from_pylist([spell.told() for spell in whole_spells(versions)], _COLUMNS)
