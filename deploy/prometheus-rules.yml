@@ -46,6 +46,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Something needs an administrator. See `skywatch status`.
+      - alert: SkywatchEngineBug
+        expr: sum(increase(skywatch_broken_ticks_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A verdict broke an invariant of the engine. The scorer's log names it.
       - alert: SkywatchUnreachable
         expr: absent(skywatch_ready)
         for: 20s

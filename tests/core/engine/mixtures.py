@@ -11,6 +11,7 @@ import numpy as np
 
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.sequencing.ordering import LONGEST_HOLD_S
+from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.floors import FLOOR
 from skywatch.core.intake.intake import Intake
@@ -214,6 +215,23 @@ def run(mixture, world=None):
     db.register("frame_rows", table(world.frames[["id", "server_time"]]))
     db.execute(DATED.format(frames=len(world.frames)))
     return db
+
+
+def untaught_verdicts(seeds=(8023, 8036, 8021)):
+    """Yields the verdicts of these worlds, as dicts, from a model that learning has no part in.
+
+    Each counter's zero is that of its first frame. A third of the feeds are known to be queued.
+    """
+    for mixture in map(draw, seeds):
+        world, engine = world_of(mixture), Engine()
+        counted, radios = world.frames[world.frames["clock"] > 0], world.model.radios
+        rows, first = np.unique(counted["receiver"], return_index=True)
+        zeros = (counted["server_time"] - counted["clock"] / COUNTS_PER_S)[first]
+        radios["zero"][rows], radios["zero_ends"][rows] = zeros.round(2), START + 1000
+        radios["delay_spread_s"], radios["queued"][rows[::3]] = 0.1, 30
+        ticks = zip(batches_of(world, mixture), world.times, strict=True)
+        outcomes = [engine.tick(batch, world.model, now, now)[0] for batch, now in ticks]
+        yield from verdict_table(*outcomes).to_pylist()
 
 
 def count(mixture, queries):

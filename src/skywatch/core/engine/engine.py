@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.records import join
+from skywatch.core.engine import invariants
 from skywatch.core.engine import snapshot as snapshots
 from skywatch.core.engine.backlogs import NO_REVIEW, Backlogs, Review, open_incidents
 from skywatch.core.engine.judging.context import Tick, new_output, new_work
@@ -47,6 +48,8 @@ class Engine:
         self.listening = Listening()
         self._roster, self._tracker, self._backlogs = Roster(), Tracker(), Backlogs()
         self._oversized_ticks, self._now = 0, 0.0
+        self.broken_ticks = 0
+        """How many of its ticks have broken one of the `invariants`."""
         self._model: Model | None = None
         self._scratch = new_scratch()
         self._work = new_work(0)
@@ -72,8 +75,8 @@ class Engine:
         self._name(batch.squitters, now)
         due = (self._roster.sky.due <= now).nonzero()[0]
         self._make_room(len(due))
-        if len(due) and visit(self._roster.sky, due, tick, self._work, self._out):
-            self._roster.release_gone()
+        if len(due):
+            self._visit(due, tick)
         if review.looked or now >= self._backlogs.due:
             self._backlogs.advance(self._roster.sky, tick.now, review, self._work)
         self._oversized_ticks = self._oversized_ticks + 1 if self._roster.is_oversized else 0
@@ -183,6 +186,14 @@ class Engine:
             if roster.sky.spare_memos[0] < MOST_AT_ONCE:
                 roster.sweep_memos(tick.now)
         self._backlogs.note(roster.sky, receptions, slots, tick.now)  # as they are now dated
+
+    def _visit(self, due: Array, tick: Tick) -> None:
+        sky, out = self._roster.sky, self._out
+        next_seqs = sky.aircraft["next_seq"][due]
+        gone = visit(sky, due, tick, self._work, out)
+        self.broken_ticks += not invariants.check(sky, due, next_seqs, out, tick.issued)
+        if gone:
+            self._roster.release_gone()
 
     def _name(self, squitters: Array, now: float) -> None:
         order = np.lexsort([squitters[name] for name in ("body", "receiver", "server_time")])

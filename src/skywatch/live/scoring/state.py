@@ -12,6 +12,7 @@ from collections import deque
 from typing import Final, Self
 
 import msgspec
+from prometheus_client import Counter
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.logs import Shard
@@ -33,6 +34,8 @@ from skywatch.storage.log import Store, Writer
 DOUBT_S: Final = LONGEST_HOLD_S + 0.6
 """After a log last lagged. The next tick takes the end of its backlog, which may then wait."""
 VERIFIED_TICKS: Final = 25
+
+_BROKEN_TICKS = Counter("skywatch_broken_ticks", "Ticks that broke an invariant of the engine")
 
 
 class Diverged(SkywatchError):
@@ -147,7 +150,10 @@ class ShardState:
         self._owed = empty_batch()
         if self._keep is not everyone:
             batch = batch.only(self._keep)
-        return self.engine.tick(batch, model, progress.now, progress.issued, progress.review)
+        broken = self.engine.broken_ticks
+        results = self.engine.tick(batch, model, progress.now, progress.issued, progress.review)
+        _BROKEN_TICKS.inc(self.engine.broken_ticks - broken)
+        return results
 
     def _reach(self, progress: Progress) -> None:
         self.number, self.progress, self.dirty = self.number + 1, progress, False
