@@ -24,7 +24,7 @@ from tests.cluster.released.samples import move_to_free_ports, unpack
 from tests.support.cluster import Cluster, skywatch, wait_until
 
 pytestmark = pytest.mark.cluster
-RELEASES = ("cb68ade", "4e097ac", "9566138", "2335af33")
+RELEASES = ("cb68ade", "4e097ac", "9566138", "2335af33", "d751e578")
 SAMPLES = [f"{release}-{form}" for release in RELEASES for form in ("backup", "cluster")]
 
 

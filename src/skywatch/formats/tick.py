@@ -12,8 +12,9 @@ import zstandard
 
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.backlogs import Review, Taken
-from skywatch.core.engine.outcome import IncidentChange, Outcome, upgraded
+from skywatch.core.engine.outcome import IncidentChange, Outcome
 from skywatch.formats.routes import Routes
+from skywatch.migrations.outcomes import upgraded
 
 FORMAT: Final = "tick/3"
 _EARLIER_FORMATS: Final = ("tick/1", "tick/2")  # they lack fields of `Progress` and of the verdicts

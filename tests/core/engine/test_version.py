@@ -5,7 +5,7 @@ from skywatch.core.model.model import ENGINE_VERSION
 from tests.core.engine.fingerprint.test_evidence import Crowd
 from tests.core.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {"5": "aa9aecd5dcd4ddda"}
+DIGESTS = {"6": "aa9aecd5dcd4ddda"}
 
 
 def test_verdicts_change_only_with_the_engine_version():

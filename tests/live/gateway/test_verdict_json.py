@@ -3,16 +3,19 @@ import json
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from numpy.lib.recfunctions import require_fields
 
+from skywatch.base.packing import pack, unpack
 from skywatch.cluster.registry import Registry
-from skywatch.core.engine.outcome import LOST, UNTOLD, VERDICT, Outcome, Verdict
+from skywatch.core.engine.outcome import LOST, UNTOLD, VERDICT, Outcome, TimeBasis, Verdict
 from skywatch.core.engine.tables import verdict_table
 from skywatch.formats.routes import Recipients
 from skywatch.formats.tick import Terms
-from skywatch.live.delivery.excerpts import Excerpt, Query
+from skywatch.live.delivery.excerpts import Excerpt, Part, Query
 from skywatch.live.gateway import verdict_json
 from skywatch.live.gateway.pages import Page, encode
 from skywatch.live.gateway.verdict_json import VerdictJson
+from skywatch.migrations.verdict_columns import FROM_EDITION_3
 from tests.live.delivery.outcomes import WEST, outcome, verdict
 from tests.live.gateway.rig import make_tick
 
@@ -31,6 +34,7 @@ def any_outcome(random, count):
             rows[name] = values * (random.random(count) < 0.7)
     rows["time"], rows["used"] = random.uniform(0, 2e9, count), rows["used"] % 40
     rows["verdict"] %= len(Verdict)
+    rows["time_basis"] %= len(TimeBasis)
     rows["seq"][::7] = UNTOLD
     ids = 10 ** random.integers(16, size=rows["used"].sum()) - random.integers(2)
     return Outcome(random.uniform(0, 2e9), f'e4-"{count}', rows, ids, np.zeros(0, LOST), [])
@@ -74,3 +78,18 @@ async def test_operators_share_a_verdict_and_each_is_shown_it_under_its_own_limi
         "any": [[1, 5, 40], [40]],
         "middling": [[5, None], []],
     }
+
+
+def test_the_last_release_and_this_one_can_read_each_others_verdict_rows():
+    """Gateways take rows as bytes, from writers that may have the other release."""
+    kept = [name for name in VERDICT.names if name not in FROM_EDITION_3]
+    released = np.dtype([(name, VERDICT[name]) for name in kept], align=True)
+    assert released.itemsize == VERDICT.itemsize == 104
+    assert all(released.fields[name] == VERDICT.fields[name] for name in kept)
+    sent = any_outcome(np.random.default_rng(0), 50)
+    earlier = replace(sent, verdicts=require_fields(sent.verdicts, released))
+    (part,) = unpack("f", pack("f", [(1, earlier, make_tick(outcome([])).routes)]), list[Part])
+    unstated = dict.fromkeys(FROM_EDITION_3)
+    expected = [row | unstated for row in json.loads(VerdictJson([sent]).array())]
+    assert part.outcome.verdicts.dtype == VERDICT
+    assert json.loads(VerdictJson([part.outcome]).array()) == expected

@@ -5,7 +5,6 @@ from typing import Final, Literal
 
 import msgspec
 import numpy as np
-from numpy.lib.recfunctions import require_fields
 
 from skywatch.base.jit import Array, Record
 from skywatch.base.records import runs
@@ -18,8 +17,20 @@ class Verdict(IntEnum):
     SUSPECT = 2
 
 
+class TimeBasis(IntEnum):
+    """What a verdict's `time` is known to be."""
+
+    UNSTATED = 0  # by engines 1 to 5
+    ARRIVED = 1  # the message was sent no later than this
+    SENT = 2  # it was sent within 1 s of this
+
+
 class VerdictRow(Row):
-    """Neither a late nor an outvoted verdict replaces its aircraft's standing."""
+    """Neither a late nor an outvoted verdict replaces its aircraft's standing.
+
+    During an upgrade the last release's gateways read these bytes as their own layout. So no field
+    may move, and a new one must fit in what that layout left as padding.
+    """
 
     time: Float64
     lat: Float64  # NaN until it can be decoded
@@ -47,6 +58,8 @@ class VerdictRow(Row):
     unexpected: UInt8  # those of them that are out of reach of the claim
     missing: UInt8  # listening receivers that should have heard the claim, and did not
     confirmed: bool  # its incident is, if it names one
+    time_basis: UInt8
+    vertical_resolution_km: Float32  # NaN, or 0 from engines 1 to 5, if the altitude is unchecked
 
 
 VERDICT = dtype_of(VerdictRow)
@@ -176,13 +189,6 @@ def with_verdicts(outcome: Outcome, rows: Array) -> Outcome:
     return msgspec.structs.replace(
         outcome, verdicts=verdicts, receptions=outcome.receptions[places]
     )
-
-
-def upgraded(outcome: Outcome) -> Outcome:
-    """A stored outcome in today's layout. Fields that its release lacked are zero."""
-    if outcome.verdicts.dtype == VERDICT:
-        return outcome
-    return msgspec.structs.replace(outcome, verdicts=require_fields(outcome.verdicts, VERDICT))
 
 
 def verdict_id(aircraft: int, seq: int | str, revision: int, issued: float) -> str:

@@ -18,6 +18,7 @@ from skywatch.core.physics import KNOT_M_S
 _VERDICT_NAMES = pa.array([verdict.name.lower() for verdict in Verdict])
 _BASES = pa.array(["timing", "fingerprint"])
 _CONFIDENCES = pa.array(["unconfirmed", "confirmed"])
+_TIME_BASES = pa.array([None, "arrived", "sent"])
 _REASONS = pa.array(["suspect", "no_fix"])
 
 
@@ -51,9 +52,11 @@ def verdict_table(*outcomes: Outcome) -> pa.Table:
             "revision": revision,
             "verdict": _VERDICT_NAMES.take(np.ascontiguousarray(rows["verdict"])),
             "resolution_km": _nullable(resolution_km),
+            "vertical_resolution_km": _nullable(stated_vertical_km(rows)),
             "basis": basis_column(resolution_km),
             "frame": _hex(frames),
             "time": rows["time"].round(3),
+            "time_basis": _TIME_BASES.take(np.ascontiguousarray(rows["time_basis"])),
             "issued": issued[tick],
             "lat": _nullable(rows["lat"].round(6)),
             "lon": _nullable(rows["lon"].round(6)),
@@ -99,6 +102,12 @@ def stated_km(resolution_km: Array) -> Array:
     """A resolution as operators are told it."""
     stated: Array = np.ceil(resolution_km.astype(float) * 100) / 100
     return stated
+
+
+def stated_vertical_km(verdicts: Array) -> Array:
+    """Each verdict's vertical resolution as operators are told it. Only a `clean` one has any."""
+    checked = (verdicts["vertical_resolution_km"] > 0) & ~np.isnan(verdicts["resolution_km"])
+    return np.where(checked, stated_km(verdicts["vertical_resolution_km"]), np.nan)
 
 
 def basis_column(resolution_km: Array) -> pa.Array:

@@ -19,7 +19,7 @@ from skywatch.core.model.clocks import survey_of, surveyed_clocks, unknown_clock
 from skywatch.core.model.sites import Sites
 from skywatch.core.model.zones import no_zones
 
-ENGINE_VERSION: Final = "5"
+ENGINE_VERSION: Final = "6"
 """Raise this with any change that could alter a verdict or the layout of a snapshot."""
 
 PARTS: Final[Mapping[str, Any]] = {

@@ -90,7 +90,8 @@ class Run:
         kept = batch.receptions.compress(self._keep(batch.receptions["head"] & 0xFFFFFF))
         times = progress.conditions if ENGINE_VERSION == "1" else (progress.now, progress.issued)
         model = await tape.model(progress.calibration)
-        outcome, _ = self._engine.tick(batch._replace(receptions=kept), model, *times)
+        review = [progress.review] if hasattr(progress, "review") else []  # from engine 4
+        outcome, _ = self._engine.tick(batch._replace(receptions=kept), model, *times, *review)
         return pack(FORMAT, outcome)
 
 

@@ -16,10 +16,11 @@ import msgspec
 
 from skywatch.base.errors import SkywatchError
 from skywatch.base.packing import pack, unpack
-from skywatch.core.engine.outcome import Outcome, upgraded
+from skywatch.core.engine.outcome import Outcome
 from skywatch.core.intake.records import Batch
 from skywatch.history.archive.past import History
 from skywatch.history.archive.tables.entries import Summary
+from skywatch.migrations.outcomes import upgraded
 
 _FORMAT: Final = "replay/1"
 _PROGRAM: Final = Path(__file__).with_name("old_engine.py")

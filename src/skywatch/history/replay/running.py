@@ -29,6 +29,7 @@ from skywatch.history.archive.tables.verdicts import ticks_table
 from skywatch.history.replay.choosing import Stored
 from skywatch.history.replay.old_release import OldRelease, OldRun
 from skywatch.history.replay.tape import Tape
+from skywatch.migrations.verdict_columns import FROM_EDITION_3
 from skywatch.storage.log import Trimmed
 
 _TICKS_A_TABLE: Final = 100  # since even a table of one row takes a millisecond
@@ -42,7 +43,9 @@ class Replayed(NamedTuple):
 
     @property
     def identical(self) -> bool:
-        return self.computed is not None and self.stored.items() <= self.computed.items()
+        unstored = () if self.stored.get("time_basis") else FROM_EDITION_3
+        stored = {name: value for name, value in self.stored.items() if name not in unstored}
+        return self.computed is not None and stored.items() <= self.computed.items()
 
 
 class _Tick(NamedTuple):

@@ -6,7 +6,7 @@ an earlier release has none, and is shown under today's.
 
 import math
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,6 +16,11 @@ from skywatch.core.engine.outcome import Verdict, with_verdicts
 from skywatch.core.engine.tables import stated_km
 from skywatch.history.archive.past import Past
 from skywatch.live.delivery.excerpts import Part
+
+TOO_COARSE: Final = {"verdict": "insufficient_coverage"} | dict.fromkeys(
+    ("resolution_km", "vertical_resolution_km", "basis")
+)
+"""The fields that change when a `clean` is too coarse for an operator."""
 
 
 def limited(part: Part, registry: Registry) -> Part:
@@ -49,4 +54,4 @@ async def limit_rows(
             holds_from = terms.limits_from if terms else 0
             limit_km = (terms.limits_km if terms else registry.limits_km).get(operator, math.inf)
         if row["verdict"] == "clean" and row["resolution_km"] > limit_km:
-            row |= {"verdict": "insufficient_coverage", "resolution_km": None, "basis": None}
+            row |= TOO_COARSE

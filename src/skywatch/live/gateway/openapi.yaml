@@ -554,7 +554,8 @@ components:
       type: object
       required:
         [id, aircraft, seq, revision, verdict, resolution_km, basis, frame, time, issued, lat, lon,
-         model, receptions, incident, confidence, after_seq, callsign, altitude_ft, outvoted]
+         model, receptions, incident, confidence, after_seq, callsign, altitude_ft, outvoted,
+         vertical_resolution_km, time_basis]
       properties:
         id: { type: string }
         aircraft: { type: string, pattern: "^[0-9a-f]{6}$" }
@@ -565,11 +566,19 @@ components:
         revision: { type: integer }
         verdict: { $ref: "#/components/schemas/Word" }
         resolution_km: { $ref: "#/components/schemas/Maybe" }
+        vertical_resolution_km:
+          type: [number, "null"]
+          description: The error of altitude that a clean verdict rules out; null if unchecked.
         basis:
           enum: [timing, fingerprint, null]
           description: What a clean verdict rests on. The fingerprint gives only odds.
         frame: { type: string, pattern: "^[0-9a-f]{28}$" }
         time: { type: number }
+        time_basis:
+          enum: [sent, arrived, null]
+          description: >-
+            With sent, the time is within 1 s of the sending. With arrived, the message was sent no
+            later than that. It is null for verdicts of earlier releases.
         issued: { type: number }
         lat: { $ref: "#/components/schemas/Maybe" }
         lon: { $ref: "#/components/schemas/Maybe" }

@@ -13,6 +13,7 @@ from skywatch.history.archive import export
 from skywatch.history.archive.past import History, Past
 from skywatch.history.archive.selection import Selection
 from skywatch.history.archive.tables.verdicts import replaced
+from skywatch.live.gateway.limits import TOO_COARSE
 from skywatch.live.gateway.past_regions import PastRegions
 
 
@@ -58,7 +59,6 @@ async def _limits_km(log: Past, ticks: Array, operator: str, registry: Registry)
 
 
 def _limited(table: pa.Table, coarse: Array) -> pa.Table:
-    changes = {"verdict": "insufficient_coverage", "resolution_km": None, "basis": None}
-    for name, value in changes.items():
+    for name, value in TOO_COARSE.items():
         table = replaced(table, name, pc.if_else(coarse, value, table[name]))
     return table

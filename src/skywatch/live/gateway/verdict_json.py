@@ -11,13 +11,13 @@ from skywatch.base.jit import Array, inner, jit, kernel
 from skywatch.base.records import join
 from skywatch.core.engine.callsigns import CHARACTERS, SHIFTS
 from skywatch.core.engine.judging.fingerprint.rivals import FINEST_KM
-from skywatch.core.engine.outcome import UNTOLD, VERDICT, Outcome, Verdict, VerdictRow
-from skywatch.core.engine.tables import altitudes_ft, stated_km
+from skywatch.core.engine.outcome import UNTOLD, VERDICT, Outcome, TimeBasis, Verdict, VerdictRow
+from skywatch.core.engine.tables import altitudes_ft, stated_km, stated_vertical_km
 from skywatch.core.intake.frames import frame_bytes
 from skywatch.formats.routes import Recipients
 from skywatch.live.gateway.spelling import put, put_decimal, put_hex, put_integer
 
-_ROW_BYTES, _ID_BYTES = 800, 21  # at most, besides a model's name
+_ROW_BYTES, _ID_BYTES = 880, 21  # at most, besides a model's name
 _SPACE = ord(" ")
 
 
@@ -44,7 +44,11 @@ class VerdictJson:
         room = len(rows) * (_ROW_BYTES + max(map(len, texts), default=0)) + len(used) * _ID_BYTES
         self._text, self._cuts = np.empty(room, np.uint8), np.zeros(len(rows) + 1, np.int64)
         self._late = np.array(rows["late"])
-        derived = stated_km(rows["resolution_km"]), altitudes_ft(rows["body"])
+        derived = (
+            stated_km(rows["resolution_km"]),
+            stated_vertical_km(rows),
+            altitudes_ft(rows["body"]),
+        )
         frames = frame_bytes(rows["head"], rows["body"])
         _write(self._text, self._cuts, rows, used, ticks, frames, *derived)
 
@@ -88,6 +92,7 @@ def _write(
     ticks: _Ticks,
     frames: Array,
     resolutions_km: Array,
+    verticals_km: Array,
     altitudes_ft: Array,
 ) -> None:
     """Each object ends with a comma."""
@@ -97,9 +102,9 @@ def _write(
             tick += 1
         aircraft, own = frames[index, 1:4], ticks.cuts[2 * tick :]
         at = _put_names(out, at, row, aircraft, ticks.seconds[tick])
-        at = _put_finding(out, at, row.verdict, resolutions_km[index])
+        at = _put_finding(out, at, row.verdict, resolutions_km[index], verticals_km[index])
         at = put_hex(out, put(out, at, b',"frame":"'), frames[index])
-        at = put_decimal(out, put(out, at, b'","time":'), row.time, 3)
+        at = _put_time(out, at, row)
         at = put(out, put(out, at, b',"issued":'), ticks.texts[own[0] : own[1]])
         at = put_decimal(out, put(out, at, b',"lat":'), row.lat, 6)
         at = put_decimal(out, put(out, at, b',"lon":'), row.lon, 6)
@@ -128,14 +133,24 @@ def _put_names(out: Array, at: int, row: VerdictRow, aircraft: Array, second: in
 
 
 @inner
-def _put_finding(out: Array, at: int, verdict: int, resolution_km: float) -> int:
+def _put_finding(
+    out: Array, at: int, verdict: int, resolution_km: float, vertical_km: float
+) -> int:
     name = b'"suspect"' if verdict == Verdict.SUSPECT.value else b'"insufficient_coverage"'
     at = put(
         out, put(out, at, b',"verdict":'), b'"clean"' if verdict == Verdict.CLEAN.value else name
     )
     at = put_decimal(out, put(out, at, b',"resolution_km":'), resolution_km, 2)
+    at = put_decimal(out, put(out, at, b',"vertical_resolution_km":'), vertical_km, 2)
     basis = b'"fingerprint"' if resolution_km >= FINEST_KM else b'"timing"'
     return put(out, put(out, at, b',"basis":'), b"null" if np.isnan(resolution_km) else basis)
+
+
+@inner
+def _put_time(out: Array, at: int, row: VerdictRow) -> int:
+    at = put(out, put_decimal(out, put(out, at, b'","time":'), row.time, 3), b',"time_basis":')
+    basis = b'"sent"' if row.time_basis == TimeBasis.SENT.value else b'"arrived"'
+    return put(out, at, b"null" if row.time_basis == TimeBasis.UNSTATED.value else basis)
 
 
 @inner

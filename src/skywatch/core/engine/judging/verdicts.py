@@ -9,7 +9,7 @@ from skywatch.core.engine.copies import UNNAMED, Copy
 from skywatch.core.engine.judging import incidents
 from skywatch.core.engine.judging.context import Output
 from skywatch.core.engine.judging.records import Aircraft
-from skywatch.core.engine.outcome import Verdict, VerdictRow
+from skywatch.core.engine.outcome import TimeBasis, Verdict, VerdictRow
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.sequencing.records import MAX_COPIES, NONE, Message, Route
 from skywatch.core.intake.records import HEARSAY
@@ -35,6 +35,7 @@ def begin(
     )
     verdict.head, verdict.body = message.head, message.body
     verdict.verdict, verdict.resolution_km, verdict.revision = kind, resolution_km, message.judged
+    verdict.time_basis, verdict.vertical_resolution_km = TimeBasis.ARRIVED.value, math.nan
     verdict.true_lat = verdict.true_lon = verdict.true_radius_km = math.nan
     verdict.witnesses = verdict.unexpected = verdict.missing = 0
     verdict.callsign = verdict.late_number = 0

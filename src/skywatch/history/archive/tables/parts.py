@@ -35,7 +35,7 @@ _ENCODINGS: Final = {
     "BYTE_STREAM_SPLIT": (
         *("clock", "clock_step", "signal", "message", "lag_s", "own_lag_s", "stamp"),
         *("since", "through"),
-        *("time", "lat", "lon", "resolution_km", "altitude_ft"),
+        *("time", "lat", "lon", "resolution_km", "vertical_resolution_km", "altitude_ft"),
     ),
     "PLAIN": ("data", "frame", "flags", "used", "head", "body"),
 }

@@ -7,15 +7,23 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from skywatch.base import edition
 from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.outcome import VERDICT, Outcome, with_verdicts
-from skywatch.core.engine.tables import basis_column, confidence_column, track_table, verdict_table
+from skywatch.core.engine.tables import track_table, verdict_table
 from skywatch.history.archive.tables.frames import Aircraft, among, from_hex, to_hex
+from skywatch.migrations.verdict_columns import FROM_EDITION_3, with_every_column
 
 NOT_IN_API: Final = ("witnesses", "unexpected", "missing", "tick")
 
-_DIGITS: Final = {"time": (13, 3), "lat": (9, 6), "lon": (9, 6), "resolution_km": (9, 2)}
+_DIGITS: Final = {
+    "time": (13, 3),
+    "lat": (9, 6),
+    "lon": (9, 6),
+    "resolution_km": (9, 2),
+    "vertical_resolution_km": (9, 2),
+}
 """In all, and after the point. As decimals these take a third of the room."""
 
 
@@ -44,7 +52,7 @@ def compacted(table: pa.Table) -> pa.Table:
     table = replaced(table, "frame", from_hex(table["frame"])).set_column(0, "late_id", late_ids)
     for name, digits in _DIGITS.items():
         table = replaced(table, name, _decimals(table[name], *digits))
-    return table
+    return table if edition.in_force >= 3 else table.drop_columns(list(FROM_EDITION_3))
 
 
 def with_floats(table: pa.Table) -> pa.Table:
@@ -61,18 +69,7 @@ def expanded(table: pa.Table) -> pa.Table:
         fields = (table["aircraft"], table["seq"], table["revision"], second)
         usual = pc.binary_join_element_wise(*(each.cast(pa.string()) for each in fields), "-")
         table = table.set_column(0, "id", pc.coalesce(table["late_id"], usual))
-    return table if "basis" in table.column_names else _with_strength(table)
-
-
-def _with_strength(table: pa.Table) -> pa.Table:
-    """Engines 1 to 3 stated neither a basis nor a confidence."""
-    named = table["incident"].is_valid().to_numpy()
-    for before, name, column in (
-        ("resolution_km", "basis", basis_column(table["resolution_km"].to_numpy())),
-        ("incident", "confidence", confidence_column(named, np.zeros_like(named))),
-    ):
-        table = table.add_column(table.column_names.index(before) + 1, name, column)
-    return table
+    return with_every_column(table)
 
 
 def replaced(table: pa.Table, name: str, column: pa.Array | pa.ChunkedArray) -> pa.Table:
