@@ -262,3 +262,14 @@ def test_jamming_is_announced_in_10_s_and_told_whole_though_the_recording_ends_i
     assert ended["no_fix_count"] >= 34 and ended["spoofed_count"] >= 17
     assert ended["aircraft_count"] == ended["no_fix_count"] + ended["spoofed_count"] <= 60
     assert ended["spoofed_until"] - ended["spoofed_from"] > 33
+
+
+@pytest.mark.parametrize("ticks_a_unit", [1, 12])
+def test_clocks_that_were_of_no_use_are_named(tmp_path, ticks_a_unit):
+    world = simulate(tmp_path, "honest", "duration_s=30")
+    table = pq.read_table(world / "recording.parquet")
+    clocks = pc.divide(table["clock"], ticks_a_unit)  # as whole microseconds
+    pq.write_table(table.drop_columns("clock").append_column("clock", clocks), world / "r.parquet")
+    inputs = world / "r.parquet", "--receivers", world / "receivers.csv"
+    said = skywatch("score", *inputs, "--out", world / "out")
+    assert ("`clock` must count 12 MHz ticks" in said) == (ticks_a_unit != 1)

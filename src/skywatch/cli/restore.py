@@ -5,7 +5,7 @@ import click
 from skywatch.base.errors import InputError
 from skywatch.cli._cluster import MachineType
 from skywatch.cli._object_store import is_url, store_at, store_options
-from skywatch.cli._paths import EXISTING_FILE, EXISTING_FOLDER, FOLDER
+from skywatch.cli._paths import EXISTING_FOLDER, FILE, FOLDER
 from skywatch.cluster.backups import restore, sealing
 from skywatch.cluster.config import Machine
 from skywatch.cluster.planning import folders, plan
@@ -25,7 +25,9 @@ from skywatch.history.backups.taking import take
     help="Put the archive straight in the cluster's durable object store, and not in OUT.",
 )
 @click.option(
-    "--key", type=EXISTING_FILE, help="Opens the backup, or its secrets. By default BACKUP.key."
+    "--key",
+    type=FILE,
+    help="Opens the backup, or its secrets, if it has any. By default BACKUP.key.",
 )
 @click.option(
     "--without-secrets",

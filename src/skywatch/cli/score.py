@@ -10,6 +10,8 @@ from skywatch.base.jit import Array, is_compiled
 from skywatch.cli._bulk import bulk_work
 from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.cli._progress import progress_bar
+from skywatch.core.engine.judging.fingerprint.rivals import FINEST_KM
+from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.visit import visit
 from skywatch.core.intake.quarantine import ADVICE, Reason
 from skywatch.core.model.model import Model
@@ -50,16 +52,40 @@ def command(
         save_model.mkdir(parents=True, exist_ok=True)  # fail now, not after the run
     if not is_compiled(visit):
         _compile()
+    timing = _TimingUse()
     with bulk_work(), closing(pipeline_for(start)) as pipeline:
-        totals = write_results(pipeline.run(_frames(recordings, sites.ids)), out, regions)
+        outcomes = pipeline.run(timing.note_clocks(_frames(recordings, sites.ids)))
+        totals = write_results(timing.note_checks(outcomes), out, regions)
         if save_model:
             pipeline.final_model().save(save_model)
         quarantined = pipeline.quarantined()
     click.echo(_summary(totals, out))
+    if timing.has_clocks and not timing.has_checked:
+        click.echo(
+            "The recording has clocks, but they cleared no position, so small spoofs would be "
+            "missed. `clock` must count 12 MHz ticks, and several receivers must share a sky."
+        )
     for line in describe_set_aside(sites.ids, pipeline.model.radios):
         click.echo(line)
     for line in _quarantines(quarantined, sites.ids):
         click.echo(line)
+
+
+class _TimingUse:
+    """Watches the input and the output go by, to tell whether the clocks were of any use."""
+
+    has_clocks = has_checked = False
+
+    def note_clocks(self, chunks: Iterator[Array]) -> Iterator[Array]:
+        for frames in chunks:
+            self.has_clocks = self.has_clocks or bool(frames["clock"].any())
+            yield frames
+
+    def note_checks(self, outcomes: Iterator[Outcome]) -> Iterator[Outcome]:
+        for outcome in outcomes:
+            resolutions_km = outcome.verdicts["resolution_km"]
+            self.has_checked = self.has_checked or bool((resolutions_km < FINEST_KM).any())
+            yield outcome
 
 
 def _compile() -> None:

@@ -29,6 +29,6 @@ def run(tmp_path, monkeypatch):
 def store(monkeypatch):
     faulty = Faulty()
     monkeypatch.setattr(
-        s3, "connect", lambda place, _: faulty.memory if place is DIRECT else faulty
+        s3, "connect", lambda place, *_: faulty.memory if place is DIRECT else faulty
     )
     return faulty

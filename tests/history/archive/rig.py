@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from skywatch.base.records import join
 from skywatch.cluster.config import Config, Layout, Machine, NodeSpec, Role
 from skywatch.cluster.node import Node
-from skywatch.cluster.registry import Change, Receiver, Registry
+from skywatch.cluster.registry import Author, Change, Receiver, Registry
 from skywatch.core.engine.outcome import LOST, TRACK_POINT, VERDICT, Outcome, Verdict
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import RECEPTION, SQUITTER
@@ -107,6 +107,13 @@ class Rig:
 
     def now(self):
         return START + asyncio.get_running_loop().time() + self.skipped_s
+
+    def let_days_pass(self, days):
+        """A stop, which counts towards the retention since an administrator then vouches for it."""
+        self.skipped_s += days * 86_400
+        settings, author = self.registry.settings, Author(self.now(), "somebody")
+        self.registry.apply(Change(settings=replace(settings, retention_days=None)))
+        self.registry.apply(Change(settings=settings, author=author))
 
     def folder(self, machine):
         return self.config.folder / "data" / f"archiver-{machine}"

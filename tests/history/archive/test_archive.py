@@ -342,7 +342,7 @@ def test_only_a_retention_deletes_and_it_keeps_what_replays_an_incident(run):
         await asyncio.sleep(20)
         rig.suspect, ended = 0, len(rig.world.entries("shard-0-0"))
         await asyncio.sleep(150)
-        rig.skipped_s = 3 * 86_400
+        rig.let_days_pass(3)
         await asyncio.sleep(70)
         await rig.assert_nothing_is_lost(rig.history())
         author = Author(rig.now(), "somebody")

@@ -47,7 +47,7 @@ def flip_a_bit(folder):
 
 async def thin(rig):
     await asyncio.sleep(200)
-    rig.skipped_s = 3 * 86_400
+    rig.let_days_pass(3)
     rig.registry.apply(Change(settings=Settings(retention_days=1)))
     await asyncio.sleep(100)
 

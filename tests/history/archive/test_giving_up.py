@@ -57,7 +57,7 @@ def test_status_backups_and_the_retention_carry_on(run, tmp_path, harm):
         await copy_cluster(rig.config, rig.store, backup, rig.registry)
         take(backup, tmp_path / "restored")
         rig.registry.apply(Change(settings=Settings(retention_days=1)))
-        rig.skipped_s = 3 * 86_400
+        rig.let_days_pass(3)
         await asyncio.sleep(200)
         assert all(rig.thinned("b")[:6])
         thinned = Folder(rig.folder("b")).manifest(rig.segments()[1].name)

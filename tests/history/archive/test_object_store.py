@@ -192,7 +192,7 @@ def test_the_retention_thins_the_stores_segments(run, store):
         await asyncio.sleep(300)
         bucket, first = Bucket.at(PLACE, "test"), rig.segments()[1]
         whole = bucket.sound_bytes(name := bucket.name_of(first))
-        rig.skipped_s = 3 * 86_400
+        rig.let_days_pass(3)
         await asyncio.sleep(200)
         assert len(bucket.versions(name)) == 1 and bucket.manifest(name).thinned
         assert bucket.sound_bytes(name) < whole
@@ -207,7 +207,8 @@ def test_a_retention_that_is_lifted_while_the_store_is_down_thins_nothing(run, s
     async def story(rig):
         configure(rig, object_store=DURABLE, retention_days=1)
         await asyncio.sleep(300)
-        store.fault, rig.skipped_s = "down", 3 * 86_400
+        store.fault = "down"
+        rig.let_days_pass(3)
         await asyncio.sleep(100)
         configure(rig, retention_days=None)
         store.fault = None

@@ -20,7 +20,8 @@ def test_the_first_verdicts_after_a_long_stop_keep_their_input(run):
     async def story(rig):
         rig.registry.apply(Change(settings=Settings(retention_days=1)))
         await asyncio.sleep(220)
-        rig.skipped_s, first_new = 3 * DAY_S, len(rig.world.entries("shard-0-0")) + 1
+        first_new = len(rig.world.entries("shard-0-0")) + 1
+        rig.let_days_pass(3)
         await asyncio.sleep(300)
         await rig.assert_input_is_whole(first_new)
         assert rig.thinned("a")[:4] == [True] * 4
@@ -38,7 +39,8 @@ def test_an_idle_ingest_node_holds_back_neither_thinning_nor_samples(run, monkey
         await asyncio.sleep(100)
         rig.hearers = 1
         await asyncio.sleep(300)
-        rig.skipped_s, old = 3 * DAY_S, len(rig.segments())
+        old = len(rig.segments())
+        rig.let_days_pass(3)
         began = rig.now()
         await asyncio.sleep(200)
         assert sum(rig.thinned("a")) >= old - 2
@@ -60,7 +62,7 @@ def test_an_incident_that_was_opened_afterwards_keeps_its_aircrafts_input(run, m
 
         monkeypatch.setattr("tests.history.archive.rig.Step", step)
         await asyncio.sleep(100)
-        rig.skipped_s = 3 * DAY_S
+        rig.let_days_pass(3)
         await asyncio.sleep(200)
         assert rig.thinned("a")[0]
         log = await rig.history().log("receptions-0")
@@ -89,7 +91,7 @@ def test_a_short_incident_keeps_its_aircraft_for_as_long_as_its_evidence_runs(ru
             return [tick async for table in tables for tick in table["tick"].to_pylist()]
 
         whole = await around()
-        rig.skipped_s = 3 * DAY_S
+        rig.let_days_pass(3)
         await asyncio.sleep(200)
         assert all(rig.thinned("a")[:12]) and whole and await around() == whole
         log = await rig.history().log("shard-0-0")
@@ -122,7 +124,7 @@ def test_an_incident_with_no_verdicts_keeps_its_track(run, monkeypatch, named_by
         await asyncio.sleep(400)
         whole = await points_of(rig, AIRCRAFT[0], 35)
         assert whole and await points_of(rig, AIRCRAFT[1], 35)
-        rig.skipped_s = 3 * DAY_S
+        rig.let_days_pass(3)
         await asyncio.sleep(200)
         assert await points_of(rig, AIRCRAFT[0], 35) == whole
         assert not await points_of(rig, AIRCRAFT[1], 35)
@@ -155,10 +157,7 @@ def test_clocks_that_are_far_ahead_thin_nothing(run, days):
     run(story)
 
 
-@pytest.mark.parametrize(
-    "days",
-    [365, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="fast-clock-thins-archive"))],
-)
+@pytest.mark.parametrize("days", [365, 3])
 def test_nor_do_they_with_a_retention_of_one_day(run, days):
     async def story(rig):
         rig.registry.apply(Change(settings=Settings(retention_days=1)))

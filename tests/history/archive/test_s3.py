@@ -1,7 +1,12 @@
 """The real client, against a small store on loopback that has the quirks of others."""
 
+import base64
 import contextlib
+import hashlib
 import http.server
+import socket
+import ssl
+import subprocess
 import threading
 import time
 from urllib.parse import urlsplit
@@ -101,3 +106,34 @@ def test_a_silent_store_is_not(store, monkeypatch):
     store.quirk = lambda request: (500, request.rfile.read())
     with pytest.raises(StoreError, match="cannot list"):
         objects_in(store).put("a", b"data")
+
+
+def test_an_upload_has_the_one_checksum_that_every_store_takes(store):
+    seen = []
+    store.quirk = lambda request: seen.append(request.headers)
+    for data in b"one", b"two":
+        objects_in(store).put("a", data)
+        assert base64.b64decode(seen[-1]["content-md5"]) == hashlib.md5(data).digest()
+        assert not any(name.lower().startswith("x-amz-checksum") for name in seen[-1])
+    objects_in(store).get("a")
+    assert "content-md5" not in seen[-1]
+
+
+def test_a_request_with_no_answer_names_its_cause(store, tmp_path, monkeypatch):
+    key, certificate = tmp_path / "key", tmp_path / "certificate"
+    making = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=store"
+    making += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    subprocess.run([*making.split(), "-keyout", key, "-out", certificate], check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(certificate, key)
+    store.socket = tls.wrap_socket(store.socket, server_side=True)
+    objects = Objects(store_at("s3://bucket", f"https://127.0.0.1:{store.server_port}", "here"))
+    with pytest.raises(StoreError, match=r"certificate was refused.*SSL_CERT_FILE"):
+        objects.put("a", b"first")
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+    objects.put("a", b"second")
+    with socket.socket() as closed, pytest.raises(StoreError, match="Connection refused"):
+        closed.bind(("127.0.0.1", 0))
+        Objects(store_at("s3://bucket", f"http://127.0.0.1:{closed.getsockname()[1]}", "x")).get(
+            "a"
+        )

@@ -195,7 +195,7 @@ def test_status_says_how_much_is_left_until_nothing_is(run, monkeypatch):
 def test_new_segments_go_ahead_of_a_refill_that_is_slow(run, monkeypatch):
     async def story(rig):
         await asyncio.sleep(250)
-        rig.skipped_s = 3 * 86_400
+        rig.let_days_pass(3)
         rig.archivers["b"].kill()
         old = [b"/%08d" % number for number in rig.held("a")]
         downloads = Downloads(monkeypatch, "c")

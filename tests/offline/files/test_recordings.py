@@ -33,6 +33,11 @@ def read(*paths):
     ]
 
 
+def dated(zone, second_zone, hour="00"):
+    first, second = f"1970-01-01 00:16:40.5{zone}", f"1970-01-01T{hour}:16:41{second_zone}"
+    return CLEAN.replace("1000.5", first).replace("1001", second)
+
+
 def saved(tmp_path, text, name="recording.csv"):
     (tmp_path / name).write_text(text)
     return tmp_path / name
@@ -56,6 +61,8 @@ def test_a_long_recording_reads_back_from_several_files(tmp_path, suffix):
     [
         {},
         {"receiver": [7, 3]},
+        {"server_time": pa.array([1_000_500, 1_001_000], pa.timestamp("ms"))},
+        {"server_time": pa.array([1_000_500_000, 1_001_000_000], pa.timestamp("us", "+02:00"))},
         {"receiver": pa.array(["7", "3"], pa.large_string()).dictionary_encode()},
         {"clock": [float(2**48 - 1), np.nan]},
         {"clock": pa.array([2**48 - 1, 0], pa.uint64())},
@@ -111,6 +118,10 @@ def test_a_row_that_ingest_would_refuse_is_skipped_aloud(tmp_path, caplog, row, 
     assert warning in caplog.text
 
 
+def test_dates_with_their_zones_are_read(tmp_path):
+    assert read(saved(tmp_path, dated("Z", "+02:00", hour="02"))) == EXPECTED
+
+
 def test_an_exponent_is_exact_beside_numbers_with_more_digits(tmp_path):
     clocks = "3.413661896e+11", "341366189612"
     rows = [f"7,1000.5,{clock},9,5d4840d6000000" for clock in clocks]
@@ -140,6 +151,9 @@ def test_hex_digits_in_a_column_of_bytes_are_read_as_hex(tmp_path):
         (CLEAN.replace(",255,", ",-3.5,"), "row 2: signal '-3.5' is not between 0 and 255"),
         (CLEAN.replace("\n7", "\nx").replace("\n3", "\ny"), "no row of this file can be used"),
         (CLEAN.replace(",255,", ",0.25,"), "row 2: signal '0.25' is not whole"),
+        (CLEAN.replace(",,", ",83.25,"), "row 3: clock '83.25' is not whole"),
+        (dated("", ""), "row 2: server_time '1970-01-01 00:16:40.5' is not a date with its time"),
+        (dated("Z", "Z").replace("01-01", "13-01"), "server_time has a bad date"),
         (CLEAN.replace("signal", "rssi"), "has no column signal"),
         ("PAR1 and no more", "damaged Parquet"),
     ],

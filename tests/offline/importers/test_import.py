@@ -285,9 +285,8 @@ def test_a_replay_amid_the_overlap_does_not_bend_a_capture(tmp_path):
 SCATTERED = np.random.default_rng(1).permutation(200)
 
 
-@pytest.mark.parametrize("again", [SCATTERED, range(200)], ids=["scattered", "replayed"])
-def test_bytes_sent_again_after_another_capture_ended_do_not_move_a_capture(tmp_path, again):
-    _, merged_s = captures_of(tmp_path, down(70, 100, 1), down(0, 30, 1), again=again)
+def test_bytes_that_recur_after_another_capture_ended_do_not_move_a_capture(tmp_path):
+    _, merged_s = captures_of(tmp_path, down(70, 100, 1), down(0, 30, 1), again=SCATTERED)
 
     heard = np.sort(np.r_[0:700, 300:1000])
     assert merged_s == pytest.approx(heard / 10, abs=0.01)
@@ -304,7 +303,12 @@ def test_a_replay_that_could_be_the_overlap_is_refused(tmp_path, again, one_airc
         captures_of(tmp_path, *clocks, again=range(again), one_aircraft=one_aircraft)
 
 
-@pytest.mark.xfail(reason="import-warps-staggered-captures", strict=True)
+def test_so_is_one_that_is_shorter_than_the_overlap(tmp_path):
+    """The same bytes could be a short overlap and a long replay."""
+    with pytest.raises(InputError, match="as if they were replayed"):
+        captures_of(tmp_path, down(70, 100, 1), down(0, 30, 1), again=range(200))
+
+
 def test_so_is_one_that_is_both_longer_and_of_far_more_aircraft(tmp_path):
     test_a_replay_that_could_be_the_overlap_is_refused(tmp_path, 200, slice(450, 550))
 

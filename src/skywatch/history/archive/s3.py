@@ -1,6 +1,8 @@
 """Requests to an S3-compatible store, which may be slow, busy or down. Every method blocks."""
 
+import base64
 import contextlib
+import hashlib
 import random
 import re
 import time
@@ -36,8 +38,12 @@ class TemporaryAccess(ObjectStore, frozen=True):
 
 
 @lru_cache(maxsize=8)
-def connect(place: ObjectStore, patience_s: float) -> "Client":
-    """With only these credentials: the client would else ask the environment and the network."""
+def connect(place: ObjectStore, patience_s: float, upload_md5: str = "") -> "Client":
+    """A client with only these credentials: it would else ask the environment and the network.
+
+    A bucket with Object Lock refuses an upload that has no checksum. Content-MD5 is the only kind
+    that every store takes, and the library sends a header only for a whole client.
+    """
     from obstore.store import S3Store  # most clusters have no store
 
     def credential() -> "S3Credential":
@@ -61,6 +67,7 @@ def connect(place: ObjectStore, patience_s: float) -> "Client":
         virtual_hosted_style_request=False,
         client_options={
             "allow_http": place.endpoint.startswith("http://"),
+            "default_headers": {"Content-MD5": upload_md5} if upload_md5 else {},
             "read_timeout": timedelta(seconds=patience_s),
             "timeout": timedelta(days=1),
         },
@@ -86,10 +93,11 @@ class Objects:
         def request(client: "Client") -> None:
             client.put(path, data, use_multipart=False)
 
+        md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
         for patience_s in PATIENCE_S:
             began = time.monotonic()
             try:
-                self._ask("write to", request, patience_s)
+                self._ask("write to", request, patience_s, md5)
                 return
             except StoreError:
                 if time.monotonic() < began + patience_s or patience_s == PATIENCE_S[-1]:
@@ -109,10 +117,12 @@ class Objects:
         found = self._ask("list", lambda client: client.list(folder).collect())
         return {each["path"]: each["size"] for each in found}
 
-    def _ask(self, doing: str, request: Callable[["Client"], _T], patience_s: float = 0) -> _T:
+    def _ask(
+        self, doing: str, request: Callable[["Client"], _T], patience_s: float = 0, md5: str = ""
+    ) -> _T:
         def attempt() -> _T:
             with _failures(doing):
-                return request(connect(self._place, patience_s or PATIENCE_S[0]))
+                return request(connect(self._place, patience_s or PATIENCE_S[0], md5))
 
         for pause_s in BUSY_PAUSES_S:
             try:
@@ -131,8 +141,20 @@ def _failures(doing: str) -> Iterator[None]:
     try:
         yield
     except (BaseError, OSError) as error:
-        cause = " ".join(str(error).partition("Debug source")[0].split())
+        cause, _, detail = " ".join(str(error).split()).partition(" Debug source")
         where = ""
         if request := _REQUEST.fullmatch(cause):  # its path would crowd out the cause
             where, cause = f" at {request[1]}", request[2]
-        raise StoreError(f"cannot {doing} the object store{where}: {cause[:400]}") from error
+        said = f"{cause[:400]}{_innermost(detail)}"
+        raise StoreError(f"cannot {doing} the object store{where}: {said}") from error
+
+
+def _innermost(detail: str) -> str:
+    """Why a request got no answer, which the library gives only in its debugging text."""
+    if found := re.search(r"InvalidCertificate\( (\w+)", detail):
+        return (
+            f": its certificate was refused ({found[1]}). To trust a private authority, "
+            "name its file in SSL_CERT_FILE"
+        )
+    found = re.search(r'(?:message|error): "([^"]+)"', detail)
+    return f": {found[1]}" if found else ""

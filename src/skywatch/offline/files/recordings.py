@@ -113,16 +113,18 @@ def _frames(
         raise InputError(f"{rows.path}: frame holds {column.type}, not bytes or text") from error
     raw = raw.fill_null(b"")
     _, offsets, data = raw.buffers()
-    times = _frozen(rows.numbers("server_time", 0, _LAST_TIME))
+    times = _frozen(rows.unix_times("server_time", _LAST_TIME))
     _refuse_single_precision(rows, times)
     signals = rows.numbers("signal", 0, 255, empty=0)
     rows.refuse(signals % 1 != 0, "signal", "is not whole, as the Beast signal byte is")
+    clocks = rows.numbers("clock", 0, 2**48 - 1, empty=0)
+    rows.refuse(clocks % 1 != 0, "clock", "is not whole; give the raw count of 12 MHz ticks")
     usable = _fill(
         frames,
         first_id,
         receivers.rows_of(rows.columns["receiver"]),
         times,
-        _frozen(rows.numbers("clock", 0, 2**48 - 1, empty=0)),
+        _frozen(clocks),
         _frozen(signals),
         _frozen(np.frombuffer(offsets, np.int64)[raw.offset :]),
         _frozen(np.frombuffer(data or b"", np.uint8)),

@@ -23,7 +23,8 @@ _DIGITS = re.compile(r"[\s\"]*[-+\N{MINUS SIGN}]?\d[\d.,]*[\s\"]*")
 _UNCLOSED = 'has a quotation mark (") that is not closed, and so hides the rows after it'
 _MISSING = ["", "null", "none", "nan", "na", "n/a"]
 _DECIMAL_COMMA = re.compile(r"(?![-+]?[1-9]\d{0,2},\d{3}$)[-+]?\d+,\d+")  # 1,234 proves nothing
-_SECRET = re.compile(r"[0-9a-f]{4,}(-[0-9a-f]+){2,}|[0-9a-f]{32}", re.IGNORECASE)
+_DATE = r"^\d{4}-\d\d-\d\d[ T]\d\d:\d\d"
+_SECRET = re.compile(r"(?=[-0-9a-f]{16})[0-9a-f]+(-[0-9a-f]+){2,}|[0-9a-f]{32}", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -60,6 +61,22 @@ class Rows:
             within = (values >= low) & (values <= high)
             self.refuse(~within, name, f"is not between {low:,.0f} and {high:,.0f}")
         return np.asarray(values)
+
+    def unix_times(self, name: str, last: float) -> Array:
+        """Unix seconds, from numbers, Parquet timestamps, or ISO dates that give their zone."""
+        column = self.columns[name]
+        if is_text(column) and re.match(_DATE, column[0].as_py() or ""):
+            cause = "is not a date with its time zone; add Z if it is UTC, or give Unix seconds"
+            self.refuse(~self.matches(name, _DATE + r".*(Z|[-+]\d\d(:?\d\d)?)$"), name, cause)
+        elif not pa.types.is_timestamp(column.type):
+            return self.numbers(name, 0, last)
+        try:
+            nanoseconds = column.cast(pa.timestamp("ns", "UTC")).cast(pa.int64())
+        except pa.ArrowException as error:
+            raise InputError(f"{self.path}: {name} has a bad date: {error}") from error
+        self.refuse(np.asarray(nanoseconds.is_null()), name, "is empty")
+        seconds, rest = np.divmod(nanoseconds.to_numpy(), 10**9)
+        return np.asarray(seconds + rest / 1e9)
 
     def matches(self, name: str, pattern: str) -> Array:
         if not is_text(self.columns[name]):
