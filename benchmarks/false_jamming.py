@@ -37,7 +37,8 @@ def false_events(count: int, degrees: float, flight_hours: float, seed: int) -> 
         rows["route_true_lat"], rows["route_true_lon"], rows["time"] = lat, lon, now
         rows["regained"] = (now - 1 <= until) & (until < now)
         placed = np.flatnonzero((until < now) & (now % 5 == 0))
-        fixed = np.rec.fromarrays([placed, lat[placed], lon[placed]], dtype=FIXED)
+        fixed = np.zeros(len(placed), FIXED)
+        fixed["aircraft"], fixed["lat"], fixed["lon"] = placed, lat[placed], lon[placed]
         listed = rows[(until >= now - 1) & (rows["since"] <= now - 3)]
         watch.take(Outcome(now, "", *nothing, [], listed, fixed), None)
         names.update(jam.area_event for jam in watch.look(state, now, now)[0])

@@ -52,3 +52,4 @@ class Routes(msgspec.Struct, frozen=True):
     incidents: Recipients
     no_fix: Recipients = NOBODY
     tracks: Recipients = NOBODY
+    degraded: Recipients = NOBODY

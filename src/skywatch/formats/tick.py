@@ -14,7 +14,7 @@ from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.backlogs import Review, Taken
 from skywatch.core.engine.outcome import IncidentChange, Outcome
 from skywatch.formats.routes import Routes
-from skywatch.migrations.outcomes import upgraded
+from skywatch.migrations.outcomes import as_written, upgraded
 
 FORMAT: Final = "tick/3"
 _EARLIER_FORMATS: Final = ("tick/1", "tick/2")  # they lack fields of `Progress` and of the verdicts
@@ -115,7 +115,8 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
 
 
 def encode_tick(tick: SavedTick) -> bytes:
-    decisions = zstandard.compress(pack(_DECISIONS_FORMAT, (tick.outcome, tick.routes)), 1)
+    decided = as_written(tick.outcome), tick.routes
+    decisions = zstandard.compress(pack(_DECISIONS_FORMAT, decided), 1)
     return pack(FORMAT, _Stored(tick.progress, memoryview(decisions)))
 
 

@@ -5,13 +5,14 @@ import pytest
 from msgspec.structs import replace
 from numpy.lib.recfunctions import require_fields
 
-from skywatch.base.packing import pack, unpack
+from skywatch.base.packing import pack
 from skywatch.cluster.registry import Registry
 from skywatch.core.engine.outcome import LOST, UNTOLD, VERDICT, Outcome, TimeBasis, Verdict
 from skywatch.core.engine.tables import verdict_table
 from skywatch.formats.routes import Recipients
 from skywatch.formats.tick import Terms
 from skywatch.live.delivery.excerpts import Excerpt, Part, Query
+from skywatch.live.delivery.publisher import FORMAT, Answer, decode_answer
 from skywatch.live.gateway import verdict_json
 from skywatch.live.gateway.pages import Page, encode
 from skywatch.live.gateway.verdict_json import VerdictJson
@@ -88,7 +89,8 @@ def test_the_last_release_and_this_one_can_read_each_others_verdict_rows():
     assert all(released.fields[name] == VERDICT.fields[name] for name in kept)
     sent = any_outcome(np.random.default_rng(0), 50)
     earlier = replace(sent, verdicts=require_fields(sent.verdicts, released))
-    (part,) = unpack("f", pack("f", [(1, earlier, make_tick(outcome([])).routes)]), list[Part])
+    excerpt = Excerpt(1, parts=[Part(1, earlier, make_tick(outcome([])).routes)])
+    (part,) = decode_answer(pack(FORMAT, Answer("a", excerpt))).excerpt.parts
     unstated = dict.fromkeys(FROM_EDITION_3)
     expected = [row | unstated for row in json.loads(VerdictJson([sent]).array())]
     assert part.outcome.verdicts.dtype == VERDICT

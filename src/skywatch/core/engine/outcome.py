@@ -104,6 +104,8 @@ class NoFix(Row):
     lost_there: bool  # it was placed just before `since`
     again: bool  # it has lost its fix before, and found it
     regained: bool
+    adsb_off: bool  # since its last position it has sent only Mode S replies
+    fix_altitude_m: Float32  # at `fix_time`; 0 if unknown
 
 
 NO_FIX = dtype_of(NoFix)
@@ -115,6 +117,10 @@ class Fixed(Row):
     aircraft: UInt32
     lat: Float32
     lon: Float32
+    altitude_m: Float32  # 0 if unknown
+    heard_lat: Float32  # the site of one of its hearers, so never publish it; 0 if unknown
+    heard_lon: Float32
+    clean: bool  # its last verdict was
 
 
 FIXED = dtype_of(Fixed)
@@ -179,6 +185,7 @@ class Outcome(msgspec.Struct, frozen=True):
     no_fix: Array = np.zeros(0, NO_FIX)
     fixed: Array = np.zeros(0, FIXED)
     tracks: Array = np.zeros(0, TRACK_POINT)
+    degraded: Array = np.zeros(0, NO_FIX)  # aircraft whose own figures say that their fix is poor
 
 
 def with_verdicts(outcome: Outcome, rows: Array) -> Outcome:

@@ -4,14 +4,13 @@ from typing import Final, Self
 
 import msgspec
 import numpy as np
-from msgspec.structs import force_setattr, replace
+from msgspec.structs import replace
 
 from skywatch.base.jit import Array
 from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.core.engine.sequencing.ordering import JUDGED_BY_S
 from skywatch.formats.routes import NOBODY, Recipients, Routes
 from skywatch.formats.tick import Progress, SavedTick
-from skywatch.migrations.outcomes import upgraded
 
 DELAYED_S: Final = 5.0 - JUDGED_BY_S
 """With a watermark older than this, a verdict may be missing 5 s after its message."""
@@ -62,9 +61,6 @@ class Part(msgspec.Struct, frozen=True, array_like=True):
     outcome: Outcome
     routes: Routes
     limits_km: dict[str, float] | None = None  # as in the tick's `Terms`, if it has any
-
-    def __post_init__(self) -> None:
-        force_setattr(self, "outcome", upgraded(self.outcome))  # its writer may be the last release
 
 
 class Excerpt(msgspec.Struct, array_like=True):

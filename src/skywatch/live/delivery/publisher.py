@@ -7,16 +7,20 @@ Readers pull, so one that is slow or behind gets fewer and larger answers, and n
 import asyncio
 import contextlib
 from collections import deque
+from collections.abc import Callable
 from itertools import islice
 from typing import Final
 
 import msgspec
 import zstandard
+from msgspec.structs import replace
 from prometheus_client import Counter
 
 from skywatch.base.packing import pack, unpack
+from skywatch.core.engine.outcome import Outcome
 from skywatch.formats.tick import Progress, SavedTick
 from skywatch.live.delivery.excerpts import Excerpt, Query, Watermark, size_of
+from skywatch.migrations.outcomes import as_written, upgraded
 from skywatch.storage.log import Bus, Message
 from skywatch.storage.log.bus import MESSAGE_BYTES
 
@@ -41,7 +45,15 @@ class Answer(msgspec.Struct, frozen=True, array_like=True):
 
 def decode_answer(data: bytes) -> Answer:
     is_squeezed = data.startswith(zstandard.FRAME_HEADER)
-    return unpack(FORMAT, zstandard.decompress(data) if is_squeezed else data, Answer)
+    answer = unpack(FORMAT, zstandard.decompress(data) if is_squeezed else data, Answer)
+    return _with_outcomes(answer, upgraded)
+
+
+def _with_outcomes(answer: Answer, converted: Callable[[Outcome], Outcome]) -> Answer:
+    """The other end may run the last release."""
+    if excerpt := answer.excerpt:
+        excerpt.parts = [replace(part, outcome=converted(part.outcome)) for part in excerpt.parts]
+    return answer
 
 
 def subject(log: str) -> str:
@@ -90,7 +102,7 @@ class Publisher:
                     await self._moved.wait()
         self._fill(excerpt, query)  # a tick may have come just as the hold ended
         if query.after <= self._last and (answer := self._answer(excerpt)):
-            data = pack(FORMAT, answer)
+            data = pack(FORMAT, _with_outcomes(answer, as_written))
             data = self._squeezed(data) if self._bus.round_trip_s > 0 else data
             _BYTES.labels("dispatcher" if query.incidents else "gateway").inc(len(data))
             await self._bus.publish(message.reply, data)

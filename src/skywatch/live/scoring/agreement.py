@@ -6,6 +6,7 @@ from skywatch.base.jit import Array
 from skywatch.base.packing import pack
 from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.core.engine.snapshot import Keep
+from skywatch.migrations.outcomes import in_edition_2
 
 
 def everyone(addresses: Array) -> Array:
@@ -19,7 +20,8 @@ def agree(committed: Outcome, rerun: Outcome, keep: Keep = everyone) -> bool:
 
 def _contents(outcome: Outcome, keep: Keep) -> bytes:
     kept = with_verdicts(outcome, _rows(outcome.verdicts["head"] & 0xFFFFFF, keep))
-    tables = outcome.lost, outcome.no_fix, outcome.fixed, outcome.tracks
+    shared = in_edition_2(outcome)  # all that a tick holds, whichever edition was in force
+    tables = outcome.lost, shared.no_fix, shared.fixed, outcome.tracks, outcome.degraded
     others = [table.take(_rows(table["aircraft"], keep)) for table in tables]
     addresses = np.array([int(change.aircraft, 16) for change in outcome.incidents], np.uint32)
     incidents = [outcome.incidents[row] for row in _rows(addresses, keep)]

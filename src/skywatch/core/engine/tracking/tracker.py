@@ -96,7 +96,7 @@ class Tracker:
         for copies, are_positions in ((batch.receptions, True), (batch.unplaced, False)):
             while len(copies):
                 table.make_room(tick.now)
-                out = [np.empty(len(copies), kind) for kind in kinds]
+                out = [np.zeros(len(copies), kind) for kind in kinds]
                 done, counts, table.room = _take_copies(
                     table.rows, table.room, copies, are_positions, tick, _Output(*out)
                 )
