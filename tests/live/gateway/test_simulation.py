@@ -333,10 +333,14 @@ SEEDED_BUGS = {
     ),
     "a resumed tick repeats its verdicts": (
         verdicts,
-        "share.verdicts and not sent",
-        "share.verdicts",
+        "kind < begun.kinds",
+        "0 < kind < begun.kinds",
     ),
-    "a resumed tick repeats its late verdicts": (verdicts, "range(max(sent, 1), ", "range(1, "),
+    "a resumed tick repeats its late verdicts": (
+        verdicts,
+        "kind < begun.kinds",
+        "1 != kind < begun.kinds",
+    ),
     "the status speaks for the gateway, not the client": (
         verdicts,
         "not through or abs(lag_s) > DELAYED_S or stalled",

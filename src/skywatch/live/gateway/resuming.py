@@ -36,7 +36,7 @@ async def settle_place(gateway: Gateway, place: Place) -> None:
 async def _settle_shard(gateway: Gateway, place: Place, shard: int) -> None:
     feed, generation = gateway.feed, place.position.generation
     after = place.position.numbers[shard]
-    begun = after + (shard in place.kinds_sent)
+    begun = after + (shard in place.begun)
     log = await gateway.node.store.log(shard_log(generation, shard))
     ways = partial(_in_feed, feed, generation, shard, begun), partial(_is_tick, log, begun)
     if not await first_answer((way() for way in ways), stagger_s=0):

@@ -2,21 +2,21 @@
 
 import asyncio
 import math
+import sys
 from collections import deque
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import msgspec
 
+from skywatch.base import edition
 from skywatch.live.delivery.excerpts import DELAYED_S, Watermark
-from skywatch.live.gateway.events import KINDS, Place, event
+from skywatch.live.gateway.events import DATA_BYTES, KINDS, Begun, Place, event, pieces
 from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.pages import Page, Share
 
 _STATUS_S = 0.05  # the least time between statuses, while a backlog is sent
 _STATUS_BYTES = 32 << 10
-_EVENT_BYTES = 64 << 10
-"""An event ends with the tick that takes it past this."""
 _POLL_BYTES = 256 << 10
 """A poll ends with the tick that takes it past this, so that its bytes stay in the cache."""
 
@@ -37,6 +37,22 @@ class _Cursor:
         self.watermark = watermark  # of what has been sent
         self.successors = 0
         self.pages_seen = -1  # the ring's `added`, when it last had no more to give
+
+
+class _Draft:
+    """The event that is being filled."""
+
+    def __init__(self) -> None:
+        self.kind, self.size = 0, 0
+        self._parts: list[bytes] = []
+
+    def add(self, kind: int, piece: bytes) -> None:
+        self._parts += b",", piece
+        self.kind, self.size = kind, self.size + 1 + len(piece)
+
+    def finish(self, place: Place) -> bytes:
+        parts, self._parts, self.size = self._parts[1:], [], 0
+        return event(KINDS[self.kind], place.id(), b"[", *parts, b"]") if parts else b""
 
 
 class VerdictStream:
@@ -118,8 +134,8 @@ class VerdictStream:
         return max(page.last, after)
 
     def _events(self) -> Iterator[bytes]:
-        """Verdicts of many ticks share an event, until a tick has another kind to send."""
-        verdicts: list[bytes] = []
+        """Many ticks share an event, until it is full or a tick has another kind to send."""
+        draft = _Draft()
         arrives, room = self._feed.now() + self._behind_s, _POLL_BYTES
         for _ in self._cursors:
             shard = self._next_shard % len(self._cursors)
@@ -131,37 +147,28 @@ class VerdictStream:
                     cursor.watermark, cursor.successors = item.watermark, item.watermark.successors
                     continue
                 self._feed.sent_after_s.append(arrives - item.issued)
-                yield from self._share(shard, item, verdicts)
+                yield from self._share(shard, item, draft)
                 room -= sum(map(len, item.texts))
-                if sum(map(len, verdicts)) > _EVENT_BYTES:
-                    yield self._flush(KINDS[0], verdicts)
             if room <= 0:
                 break
-        yield self._flush(KINDS[0], verdicts)
+        yield draft.finish(self.place)
 
-    def _share(self, shard: int, share: Share, verdicts: list[bytes]) -> Iterator[bytes]:
+    def _share(self, shard: int, share: Share, draft: _Draft) -> Iterator[bytes]:
+        """The place always counts all that is in the draft, and no more."""
         place = self.place
         place.advance(shard, share.number - 1)
-        sent = place.kinds_sent.get(shard, 0)
-        texts = share.texts
-        if share.verdicts and not sent:
-            verdicts.append(share.verdicts)
-        kind, parts = KINDS[0], verdicts
-        for index in range(max(sent, 1), len(KINDS)):
-            if texts[index]:
-                place.kinds_sent[shard] = index
-                yield self._flush(kind, parts)
-                kind, parts = KINDS[index], [texts[index]]
+        begun = place.begun.get(shard, Begun())
+        # A gateway of an earlier edition refuses an id from inside one kind of a tick.
+        most_bytes = DATA_BYTES if edition.in_force >= 3 else sys.maxsize
+        for kind, text in enumerate(share.texts):
+            if not text or kind < begun.kinds:
+                continue
+            for piece, items in pieces(text, begun.items * (kind == begun.kinds), most_bytes):
+                if draft.size and (draft.kind != kind or draft.size + len(piece) > DATA_BYTES):
+                    yield draft.finish(place)
+                draft.add(kind, piece)
+                place.begun[shard] = Begun(kind, items) if items else Begun(kind + 1)
         place.advance(shard, share.number)
-        if parts is not verdicts:
-            yield self._flush(kind, parts)
-
-    def _flush(self, kind: bytes, parts: list[bytes]) -> bytes:
-        if not parts:
-            return b""
-        pieces = [each for part in parts for each in (b",", part)]
-        parts.clear()
-        return event(kind, self.place.id(), b"[", *pieces[1:], b"]")
 
     def _among_statuses(self, events: Iterator[bytes]) -> Iterator[bytes]:
         """A backlog is written faster than it travels, so its statuses are spaced by bytes."""

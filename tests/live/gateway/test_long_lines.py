@@ -1,0 +1,94 @@
+"""A client that takes no line of over 64 KiB can read every stream, and resume anywhere in it."""
+
+import asyncio
+import json
+import time
+
+import numpy as np
+import pytest
+
+from skywatch.base import edition
+from skywatch.live.gateway import verdicts
+from skywatch.live.gateway.events import KINDS, pieces
+from tests.live.delivery.outcomes import WEST, late, lost, point, verdict, without_fix
+from tests.live.gateway.rig import WAIT_S, Stream
+
+NAMES = [kind.decode() for kind in KINDS]
+
+
+async def crowded_tick(shard, count, gone):
+    now = time.time()
+    rows = [make(n, WEST, time=now) for make in (verdict, late) for n in range(1, count + 1)]
+    tracks = np.concatenate([point(n, WEST, time=now) for n in range(1, count + 1)])
+    unheard = [lost(n, WEST) for n in range(1, gone + 1)]
+    await shard.say(rows, gone=unheard, no_fix=without_fix(count, now - 4, now), tracks=tracks)
+    return 4 * count + gone
+
+
+async def read_lines(gateway, last, count):
+    """Returns (id, kind, items) for the events that hold so many items, by asyncio's `readline`."""
+    reader, writer = await asyncio.open_connection(gateway.host, gateway.port)
+    head = (
+        f"GET /v1/verdicts HTTP/1.0\r\nAuthorization: Bearer west\r\nLast-Event-ID: {last}\r\n\r\n"
+    )
+    writer.write(head.encode())
+    events, fields = [], {}
+    async with asyncio.timeout(WAIT_S):
+        while sum(len(items) for *_, items in events) < count:
+            name, _, value = (await reader.readline()).decode().strip().partition(": ")
+            fields[name] = value
+            if name == "data" and fields["event"] in NAMES:
+                events.append((fields["id"], fields["event"], json.loads(value)))
+    writer.close()
+    return events
+
+
+def items(events):
+    return sorted(json.dumps([kind, item]) for _, kind, some in events for item in some)
+
+
+async def start(gateway):
+    return (await (await Stream.open(gateway, "verdicts")).next("status")).id
+
+
+async def test_ticks_of_any_size_come_in_short_lines_and_resume_after_each(rig):
+    gateway, other = await rig.gateway(), await rig.gateway("b")
+    first = await start(gateway)
+    count = sum([await crowded_tick(shard, 300, 7000) for shard in rig.shards])
+    events = await read_lines(gateway, first, count)
+    assert len(items(events)) == count
+    assert {kind for last, kind, _ in events if "_" in last} == set(NAMES)
+    for sent, (last, *_) in enumerate(events[:-1], 1):
+        rest = items(events[sent:])
+        assert items(await read_lines(other, last, len(rest))) == rest
+
+
+async def test_a_backlog_of_small_ticks_comes_in_short_lines(rig):
+    gateway = await rig.gateway()
+    first = await start(gateway)
+    for seq in range(1, 16):
+        await rig.shards[0].say([verdict(n, WEST, seq=seq) for n in range(1, 41)])
+    events = await read_lines(gateway, first, 600)
+    assert [each["seq"] for *_, some in events for each in some] == sorted([*range(1, 16)] * 40)
+
+
+async def test_no_id_is_given_that_a_gateway_of_the_last_edition_would_refuse(rig, monkeypatch):
+    gateway = await rig.gateway()
+    monkeypatch.setattr(edition, "in_force", 2)
+    monkeypatch.setattr(verdicts, "DATA_BYTES", 1000)
+    first = await start(gateway)
+    events = await read_lines(gateway, first, await crowded_tick(rig.shards[0], 20, 200))
+    assert [kind for _, kind, _ in events] == NAMES
+    assert not any("_" in last for last, *_ in events)
+
+
+@pytest.mark.parametrize("skip", range(6))
+def test_an_item_that_is_too_long_for_any_piece_goes_alone(skip):
+    every = [{"receptions": [*range(count)]} for count in (1, 40, 2, 2, 40)]
+    text = json.dumps(every, separators=(",", ":")).encode()[1:-1]
+    sent = every[:skip]
+    for piece, count in pieces(text, skip, 50):
+        sent += (some := json.loads(b"[%b]" % piece))
+        assert len(piece) <= 50 or len(some) == 1
+        assert count == len(sent) % len(every)
+    assert sent == every
