@@ -136,7 +136,7 @@ def test_a_revoked_operators_id_is_not_given_to_another_region(registry):
 
 def test_a_new_limit_keeps_the_webhooks(registry):
     webhook = Webhook(HOOK, "secret", since=7)
-    commit(registry, edits.add_webhook, "north", HOOK, "secret", 7)
+    commit(registry, edits.add_webhook, "north", HOOK, "secret", 7, False, False)
     commit(registry, edits.from_files, FILES[0], [Operator("north", REGION, 5.0), SOUTH])
     assert registry.operators["north"] == Operator("north", REGION, 5.0, (webhook,))
 
@@ -157,14 +157,23 @@ def test_a_new_secret_keeps_a_webhooks_place_and_its_area_events(registry):
         (hook,) = registry.operators["north"].webhooks
         return hook.secret, hook.since, hook.area_events and hook.area_events_since
 
-    assert add("first", 3) == ("first", 3, False)
+    assert add("first", 3, False) == ("first", 3, False)
+    assert add("first", 4) == ("first", 3, False)
     assert add("second", 5, True) == ("second", 3, 5)
     commit(registry, edits.mark_gone, "north", registry.operators["north"].webhooks[0])
     assert add("third", 7) == ("third", 3, 5)
     assert not registry.operators["north"].webhooks[0].gone
     assert add("fourth", 9, False) == ("fourth", 3, False)
     commit(registry, edits.remove_webhook, "north", HOOK)
-    assert add("fifth", 11) == ("fifth", 11, False)
+    assert add("fifth", 11) == ("fifth", 11, 11)
+
+
+@pytest.mark.parametrize("coverage", [None, False])
+def test_a_new_webhook_is_posted_jamming_and_blind_spots_unless_told_not_to(registry, coverage):
+    commit(registry, edits.add_webhook, "north", HOOK, "secret", 7, None, coverage)
+    (hook,) = registry.operators["north"].webhooks
+    assert (hook.area_events, hook.area_events_since) == (True, 7)
+    assert (hook.coverage and hook.coverage_since) == (7 if coverage is None else False)
 
 
 def test_a_webhook_that_is_newer_than_a_backups_alerts_starts_where_those_end(registry):

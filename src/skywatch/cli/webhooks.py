@@ -21,12 +21,13 @@ def command() -> None:
 @click.option(
     "--area-events/--no-area-events",
     default=None,
-    help="Also post when an area event opens or ends. A known address keeps its setting.",
+    help="Whether to post area events, of which jamming is one. A new address gets them, "
+    "and a known one keeps its setting.",
 )
 @click.option(
     "--coverage/--no-coverage",
     default=None,
-    help="Likewise, when a part of the region goes blind or is heard again.",
+    help="Likewise for the parts of the region that go blind.",
 )
 @config_option
 def add(

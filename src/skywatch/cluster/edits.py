@@ -235,11 +235,14 @@ def add_webhook(
     now: float = 0.0,
 ) -> Change:
     """What is new starts after that step of the alert log. A known address keeps its place, and
-    each setting that is None.
+    each setting that is None. A new one is posted all that is not turned off.
     """
     _require_address(url)
     known = (hook for hook in operator_named(registry, name).webhooks if hook.url == url)
-    hook = next(known, Webhook(url, secret, since=step))
+    hook = next(known, None)
+    if not hook:
+        hook = Webhook(url, secret, since=step)
+        area_events, coverage = area_events is not False, coverage is not False
     if hook.secret != secret:
         if len(older := hook.formers(now)) >= MOST_FORMER_SECRETS:
             raise InputError(
