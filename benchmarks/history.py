@@ -23,8 +23,9 @@ from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.steps import CHECKPOINT_STEPS
-from skywatch.live.gateway.history import FILE, AlertTables, Search
+from skywatch.live.gateway.history import FILE, AlertTables
 from skywatch.live.gateway.index import Index
+from skywatch.live.gateway.searches import Search
 from skywatch.storage.log import Log, Store
 from skywatch.testbed.storage.servers import Servers
 from tests.live.delivery.outcomes import BEGAN, WEST, change

@@ -16,7 +16,7 @@ import msgspec
 
 from skywatch.base.errors import FormatError, SkywatchError
 from skywatch.base.private import write_private
-from skywatch.client import exports
+from skywatch.client import exports, queries
 from skywatch.client.events import Event, read_events
 from skywatch.client.hosts import Hosts
 from skywatch.client.statuses import Dating, Stalls
@@ -151,6 +151,23 @@ class Client:
             "POST", "/v1/marks", {"incidents": incidents, "mark": mark, "note": note}
         )
 
+    async def note(self, name: str, note: str) -> None:
+        """Leave a note on an incident, area event or gap. Its mark stays as it is."""
+        await self.request("POST", "/v1/marks", {"incidents": [name], "note": note})
+
+    async def spells(self, **wanted: Unpack[queries.Spells]) -> list[dict[str, Any]]:
+        """Returns every matching time that an aircraft was spoofed, without a fix or degraded.
+
+        They come oldest first, from as many pages as it takes.
+        """
+        found: dict[tuple[str, str, float], dict[str, Any]] = {}
+        while True:
+            page = await self.request("GET", f"/v1/spells?{queries.query_of(wanted)}")
+            found |= {(it["aircraft"], it["effect"], it["since"]): it for it in page["spells"]}
+            if page["next"] is None:
+                return [*found.values()]
+            wanted["since"] = page["next"]
+
     async def audit(self) -> AsyncGenerator[dict[str, Any], None]:
         """The marks and acks of the operator's tokens so far, oldest first."""
         page = {"after": 0, "more": True}
@@ -164,7 +181,7 @@ class Client:
         limit_s = REPLAY_S if path.endswith("/replay") else REQUEST_S
         return await self._ask(method, path, body, limit_s, _json)
 
-    async def export(self, kind: exports.Kind, out: Path, **wanted: Unpack[exports.Wanted]) -> None:
+    async def export(self, kind: exports.Kind, out: Path, **wanted: Unpack[queries.Export]) -> None:
         """Save the operator's past verdicts, alerts or tracks: as CSV if `out` ends in .csv."""
         path = exports.path_for(kind, out, wanted)
         await self._ask("GET", path, None, exports.EXPORT_S, partial(exports.save, out))

@@ -1,11 +1,11 @@
 """Asking for a file of an operator's past, and saving it."""
 
-from collections.abc import Sequence
 from pathlib import Path
-from typing import Final, Literal, TypeAlias, TypedDict
-from urllib.parse import urlencode
+from typing import Final, Literal, TypeAlias
 
 import aiohttp
+
+from skywatch.client.queries import Export, query_of
 
 EXPORT_S: Final = 615.0
 """A gateway takes up to five minutes to make a file, and as long to send it."""
@@ -13,21 +13,9 @@ Kind: TypeAlias = Literal["verdicts", "alerts", "tracks"]
 _CONTENT_TYPES: Final = "text/csv", "application/vnd.apache.parquet"
 
 
-class Wanted(TypedDict, total=False):
-    since: float  # Unix seconds
-    until: float
-    aircraft: str | Sequence[str]
-    bbox: tuple[float, float, float, float]  # west, south, east, north
-    incident: str
-
-
-def path_for(kind: Kind, out: Path, wanted: Wanted) -> str:
-    query = {
-        name: ",".join(map(str, value)) if isinstance(value, list | tuple) else value
-        for name, value in wanted.items()
-    }
+def path_for(kind: Kind, out: Path, wanted: Export) -> str:
     form = "csv" if out.suffix.lower() == ".csv" else "parquet"
-    return f"/v1/export/{kind}.{form}?{urlencode(query)}"
+    return f"/v1/export/{kind}.{form}?{query_of(wanted)}"
 
 
 async def save(out: Path, response: aiohttp.ClientResponse) -> None:

@@ -125,6 +125,9 @@ async def test_a_gap_is_told_once_through_a_change_of_dispatcher(rig, monkeypatc
     assert await other.ask("post", "/v1/marks", "east", json=marking) == 404
     (listed,) = (await api.ask("get", "/v1/coverage/gaps"))["ended"]
     assert (listed["gap"], listed["mark"]) == (ended["gap"], "acknowledged")
+    for since, found in (ended["since"], [listed]), (ended["issued"] + 1, []):
+        past = await api.ask("get", "/v1/coverage/gaps", params={"since": since})
+        assert (past["gaps"], past["ended"], past["next"]) == ([], found, None)
 
 
 @pytest.mark.parametrize("place", [(50, 5), (60, 179.99), (60, -179.99), (-89.99, 30)])

@@ -10,24 +10,26 @@ import pytest
 from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Notice
 from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.live.gateway import index
+from skywatch.live.gateway.checked_tables import Damaged
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.history import FILE, AlertTables, Damaged, Search, Window
+from skywatch.live.gateway.history import FILE, AlertTables
+from skywatch.live.gateway.searches import Search, Window
 from skywatch.storage.log import Entry
 from tests.live.delivery.outcomes import BEGAN, WEST, change
 from tests.live.gateway.rig import until
 from tests.live.gateway.test_streams import open_incidents
 from tests.support.damage import DAMAGES
 
-INCIDENTS = 12
+INCIDENTS, EVENT = 12, "area-000001-1"
 
 
 def entries():
     for n in range(1, INCIDENTS + 1):
         told = [change(n, state, WEST, at=(51, 5)) for state in ("opened", "updated", "closed")]
-        sent = [Delivery(Alert.of(c, "area"), {"west": 3 * n - 2 + i}) for i, c in enumerate(told)]
+        sent = [Delivery(Alert.of(c, EVENT), {"west": 3 * n - 2 + i}) for i, c in enumerate(told)]
         place = {"struck_lat": 50.0, "struck_lon": 5.0, "struck_radius_km": 9.0}
         times = {"issued": 1.0, "spoofed_from": 1.0, "spoofed_until": 1.0}
-        event = AreaEvent(area_event="area", state="opened", incident_count=n, **place, **times)
+        event = AreaEvent(area_event=EVENT, state="opened", incident_count=n, **place, **times)
         notices = [Notice(event, {"west": n})]
         yield Entry(n, encode_step(Step(float(n), Position(0, [0]), sent, {}, None, notices)), 0)
 
@@ -38,8 +40,9 @@ def answers(tables):
         tables.after("west", 0, 500),
         [tables.incident("west", f"{n:06x}-{BEGAN}") for n in range(1, INCIDENTS + 1)],
         [tables.incidents("west", s) for s in (Search(), Search(aircraft="000002"))],
-        tables.incidents("west", Search(area_event="area")),
+        tables.incidents("west", Search(area_event=EVENT)),
         tables.events("west", Window()),
+        tables.events("west", Window(since=99)),
     )
 
 
@@ -66,7 +69,9 @@ def test_no_flipped_bit_passes_the_audit_and_changes_an_answer(filled):
     assert found > 500
 
 
-@pytest.mark.parametrize("table", ["alerts", "incidents", "sent", "labels", "events", "noticed"])
+@pytest.mark.parametrize(
+    "table", ["alerts", "incidents", "sent", "labels", "events", "noticed", "spans"]
+)
 def test_the_audit_misses_no_lost_row(filled, table):
     with contextlib.closing(sqlite3.connect(filled[0])) as db, db:
         db.execute(f"DELETE FROM {table} WHERE crc = (SELECT max(crc) FROM {table})")
@@ -125,6 +130,7 @@ async def test_an_index_that_a_crash_left_is_mended_whatever_became_of_its_files
         "labels SET label = '000082' WHERE label = '000002'",
         "sent SET operator = 'wesu' WHERE seq = 36",
         "noticed SET operator = 'wesu'",
+        "spans SET kind = 'evenu'",
         "events SET event = 'arec'",
     ],
 )

@@ -13,8 +13,9 @@ from skywatch.cluster.logs import ALERTS, MARKS
 from skywatch.live.delivery import area_events
 from skywatch.live.gateway import geojson, marks, replays
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.history import FILE, AlertTables, Search
+from skywatch.live.gateway.history import FILE, AlertTables
 from skywatch.live.gateway.index import Index
+from skywatch.live.gateway.searches import Search
 from skywatch.storage.log import Entry
 from tests.cluster.released.samples import unpack
 from tests.live.delivery.outcomes import EAST, WEST, change
@@ -46,9 +47,10 @@ async def test_a_closed_incident_keeps_its_story_and_is_found_by_callsign(rig, a
     assert (page["largest_offset_km"], page["worst"]["lat"]) == (444.8, 54)
     del page["alerts"], page["delayed"]
     assert page in (await api.ask("get", "/v1/incidents"))["incidents"]
-    for aircraft, found in [("dlh4ab ", [page]), ("000ABC", [page]), ("' OR 1 --", [])]:
+    for aircraft, found in [("dlh4ab ", [page]), ("000ABC", [page]), ("DLH4", [])]:
         answer = await api.ask("get", "/v1/incidents", params={"aircraft": aircraft})
         assert answer["incidents"] == found
+    assert await api.ask("get", "/v1/incidents", params={"aircraft": "' OR 1 --"}) == 400
 
 
 async def test_an_incident_closes_however_many_alerts_come_between(rig, api):

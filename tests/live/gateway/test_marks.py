@@ -6,6 +6,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from skywatch.client import Client
 from skywatch.live.delivery import area_events, saved
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.marks import Made, Marks
@@ -13,6 +14,7 @@ from tests.live.delivery.outcomes import WEST, change
 from tests.live.delivery.test_area_events import ring
 from tests.live.gateway.test_history import say
 from tests.live.gateway.test_queries import Api
+from tests.live.gateway.test_tokens import grant
 
 
 async def mark(api, name, mark, **fields):
@@ -95,3 +97,49 @@ async def test_one_incidents_renewal_does_not_cover_anothers_that_was_still_on_i
     await say(rig, api, replace(second, state="updated", renewed=now - 1))
     incidents = (await api.ask("get", "/v1/incidents"))["incidents"]
     assert [each["mark"] for each in incidents] == ["dismissed", None]
+
+
+async def note(api, name, words, token="west", **fields):
+    body = {"incidents": [name], "note": words, **fields}
+    return await api.ask("post", "/v1/marks", token, json=body)
+
+
+async def test_a_note_alone_changes_no_mark_and_takes_none_over(rig):
+    api = await Api.of(await rig.gateway())
+    await say(rig, api, opened := change(1, "opened", WEST))
+    for name in "anna", "ben":
+        await grant(rig, name, name)
+    await note(api, opened.incident, "Please look at this.", "ben")
+    assert await shown(api, "mark", "marked_by", "noted_by") == (None, None, "ben")
+    body = {"incidents": [opened.incident], "mark": "dismissed"}
+    await api.ask("post", "/v1/marks", "anna", json=body)
+    marked = await shown(api, "mark", "marked_by", "marked")
+    await Client([str((await rig.gateway("b")).make_url(""))], "ben").note(opened.incident, "Why?")
+    assert await shown(api, "mark", "marked_by", "marked") == marked
+    assert marked[:2] == ("dismissed", "anna")
+    assert await shown(api, "note", "noted_by") == ("Why?", "ben")
+    records = (await api.ask("get", "/v1/audit"))["records"]
+    assert [each["action"] for each in records] == ["mark.noted", "mark.dismissed", "mark.noted"]
+    await say(rig, api, replace(opened, state="updated", renewed=time.time()))
+    await note(api, opened.incident, "")
+    assert await shown(api, "mark", "lapsed_mark", "note") == (None, "dismissed", None)
+
+
+async def test_a_note_and_a_mark_that_race_at_two_gateways_are_both_kept(rig):
+    apis = [await Api.of(await rig.gateway(machine)) for machine in "ab"]
+    await say(rig, apis[0], opened := change(1, "opened", WEST))
+    for turn, word in enumerate(["dismissed", None, "acknowledged"] * 4):
+        noting = note(apis[turn % 2], opened.incident, f"note {turn}")
+        await asyncio.gather(noting, mark(apis[1 - turn % 2], opened.incident, word))
+        assert await shown(apis[0], "mark", "note") == (word, f"note {turn}")
+
+
+async def test_a_note_alone_is_for_one_id_and_replaces_only_what_was_shown(rig):
+    api = await Api.of(await rig.gateway())
+    await say(rig, api, opened := change(1, "opened", WEST))
+    await note(api, opened.incident, "theirs")
+    assert await note(api, opened.incident, "mine", replaces="") == 409
+    assert await note(api, opened.incident, None) == 400
+    assert await note(api, opened.incident, "mine", incidents=[opened.incident, "area"]) == 400
+    assert await note(api, opened.incident, "mine", "east") == 404
+    assert await shown(api, "note") == ("theirs",)

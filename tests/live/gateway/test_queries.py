@@ -1,5 +1,6 @@
 """The plain requests. Every answer is checked against the OpenAPI description."""
 
+import asyncio
 import time
 
 import pytest
@@ -102,6 +103,7 @@ async def test_history_comes_from_the_log_in_pages(rig, api, monkeypatch):
     monkeypatch.setattr(saved, "RECENT_ALERTS", 1)
     first = await spoof(rig, api, 1, WEST, "opened", "updated", "closed")
     between = time.time()
+    await asyncio.sleep(0.6)  # a spoof begins half a second before its alert
     second = await spoof(rig, api, 2, WEST, "opened", "updated")
     await spoof(rig, api, 3, EAST, "opened")
 
@@ -117,7 +119,8 @@ async def test_history_comes_from_the_log_in_pages(rig, api, monkeypatch):
     assert len((await api.ask("get", "/v1/incidents.geojson"))["features"]) == 4
     assert await api.ask("get", "/v1/incidents", params={"since": "yesterday"}) == 400
     page, until = await states(order="newest", limit=2)
-    assert (page, (await states(until=until))[0]) == ({second: "updated"}, {first: "closed"})
+    earlier = {first: "closed", second: "opened"}  # the second's spoof began before its alert
+    assert (page, (await states(until=until))[0]) == ({second: "updated"}, earlier)
     page, since = await states(since=0, limit=4)
     assert (page[second], (await states(since=since))[0]) == ("opened", {second: "updated"})
 

@@ -3,6 +3,7 @@
 from collections import deque
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -16,12 +17,14 @@ from skywatch.live.gateway import (
     interference,
     joining,
     maps,
+    marking,
     picture,
     replays,
+    spells,
     streams,
     volunteers,
 )
-from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response
+from skywatch.live.gateway.gateway import GATEWAY, Gateway, bearer, json_response, read_query
 from skywatch.live.gateway.queue import Queue
 
 MAX_BODY_BYTES = 256 << 10
@@ -30,6 +33,8 @@ _ROUTED = (
     streams,
     picture,
     incidents,
+    marking,
+    spells,
     replays,
     area_events,
     coverage,
@@ -39,6 +44,16 @@ _ROUTED = (
     joining,
     exports,
 )
+_READ_QUERIES = {
+    area_events.area_events,
+    audit.audit,
+    coverage.gaps,
+    exports.export,
+    incidents.incidents,
+    interference.interference,
+    spells.spells,
+}
+"""These call `read_query`. The rest of the API refuses any query, so that none is ignored."""
 _CONSOLE = Path(__file__).parents[1] / "console"
 _PAGES = {
     **{f"/console/{file.relative_to(_CONSOLE)}": file for file in _CONSOLE.rglob("*.*")},
@@ -63,7 +78,7 @@ _HEADERS = {
 
 
 def make_app(gateway: Gateway) -> web.Application:
-    app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_preflight])
+    app = web.Application(client_max_size=MAX_BODY_BYTES, middlewares=[_preflight, _refuse_queries])
     app[GATEWAY] = gateway
     app[volunteers.CALIBRATED] = volunteers.Calibration(gateway.node.store)
     app[replays.QUEUE] = Queue(replays.AT_ONCE)
@@ -102,6 +117,18 @@ async def _gateways(request: web.Request) -> web.Response:
 @web.middleware
 async def _preflight(request: web.Request, handler: Handler) -> web.StreamResponse:
     return web.Response(status=204) if request.method == "OPTIONS" else await handler(request)
+
+
+@web.middleware
+async def _refuse_queries(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """A page is no part of the API, and a link to it may have gained a query on its way."""
+    match = request.match_info
+    is_api = request.path.startswith("/v1/") and match.handler is not _page
+    if request.query and is_api and not match.http_exception and match.handler not in _READ_QUERIES:
+        if request.path != "/v1/join":
+            bearer(request)  # a token in the query is no token
+        read_query(request, msgspec.Struct)
+    return await handler(request)
 
 
 async def _add_headers(_request: web.Request, response: web.StreamResponse) -> None:

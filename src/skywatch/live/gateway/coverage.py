@@ -3,17 +3,19 @@
 import asyncio
 import functools
 import math
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable
 from typing import Any, Final
 
 import numpy as np
 from aiohttp import web
 
 from skywatch.core.coverage.grades import FLOORS_FT, RESOLUTIONS_KM, Coverage, Grade
-from skywatch.formats.coverage import SUBJECT, Gap, decode_coverage
-from skywatch.live.gateway.gateway import GATEWAY, json_response
+from skywatch.formats.coverage import SUBJECT, decode_coverage
+from skywatch.live.gateway.gateway import GATEWAY, json_response, read_query
 from skywatch.live.gateway.incidents import GEOJSON, dated
+from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.maps import MAPS
+from skywatch.live.gateway.searches import Window
 
 STANDS_S: Final = 20.0
 """An older map is not given, since it might show blind airspace as covered."""
@@ -70,17 +72,19 @@ async def coverage(request: web.Request) -> web.Response:
 @routes.get("/v1/coverage/gaps")
 async def gaps(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
-    operator = await gateway.mark_reader(request)
-    known = gateway.alerts.state.gaps
-
-    def marked(gaps: Iterable[Gap]) -> list[dict[str, Any]]:
-        return [gap.told() | gateway.marks.told(operator, gap.gap, gap.renewed) for gap in gaps]
-
-    head = dated(gateway)
+    operator, window = await gateway.mark_reader(request), read_query(request, Window)
+    head, known = dated(gateway), gateway.alerts.state.gaps
     head["delayed"] |= request.app[NEWEST].came < head["time"] - STANDS_S
     head["seq"] = gateway.alerts.gaps.last(operator)
-    ended = marked(known.lately_ended(operator, head["time"]))
-    return json_response(head | {"gaps": marked(known.of(operator).values()), "ended": ended})
+    found = [*known.of(operator).values(), *known.lately_ended(operator, head["time"])]
+    if request.query:
+        async with gateway.patience():
+            found, head["next"] = await request.app[INDEX].ask(lambda h: h.gaps(operator, window))
+    listed: dict[str, list[dict[str, Any]]] = {"gaps": [], "ended": []}
+    for gap in found:
+        mark = gateway.marks.told(operator, gap.gap, gap.renewed)
+        listed["ended" if gap.ending else "gaps"].append(gap.told() | mark)
+    return json_response(head | listed)
 
 
 def _describe(limit_km: float, grades: list[int]) -> dict[str, Any]:

@@ -36,7 +36,7 @@ def add_queues(app: web.Application) -> None:
     app[QUEUE], app[SENDING] = Queue(1), Queue(sys.maxsize)
 
 
-class _Wanted(msgspec.Struct, forbid_unknown_fields=True):
+class _Wanted(msgspec.Struct):
     since: UnixTime | None = None
     until: UnixTime | None = None
     aircraft: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-fA-F,]{6,700}\Z")] | None = None

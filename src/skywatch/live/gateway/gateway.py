@@ -34,6 +34,7 @@ _CUT_OFF_S = 1.0
 _LOOK_S = 0.2
 
 _T = TypeVar("_T")
+_Query = TypeVar("_Query", bound=msgspec.Struct)
 
 
 @dataclass
@@ -166,11 +167,24 @@ async def parse_body(request: web.Request, kind: type[_T]) -> _T:
         raise web.HTTPBadRequest(text=f"bad body: {error}") from error
 
 
-def read_query(request: web.Request, kind: type[_T]) -> _T:
+def read_query(request: web.Request, kind: type[_Query]) -> _Query:
+    """Returns every parameter of the request. It refuses any that `kind` would leave out."""
+    query, known = request.query, kind.__struct_fields__
+    for name, value in query.items():
+        if name not in known:
+            raise bad_query(f"`{name}` is unknown here; this takes {', '.join(known) or 'none'}")
+        if len(query.getall(name)) > 1:
+            raise bad_query(f"`{name}` is given twice; where it takes several, use commas")
+        if not value.strip() or value.lower() == "null":
+            raise bad_query(f"`{name}` has no value")
     try:
-        return msgspec.convert(dict(request.query), kind, strict=False)
+        return msgspec.convert(dict(query), kind, strict=False)
     except msgspec.ValidationError as error:
-        raise web.HTTPBadRequest(text=f"bad query: {error}") from error
+        raise bad_query(str(error)) from error
+
+
+def bad_query(reason: str) -> web.HTTPException:
+    return web.HTTPBadRequest(text=f"bad query: {reason}")
 
 
 def json_response(value: object, content_type: str = "application/json") -> web.Response:

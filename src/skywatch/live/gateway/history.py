@@ -1,92 +1,72 @@
-"""The tables that find past alerts by incident, time, aircraft and area event."""
+"""The tables that find what the alert log holds, by time, aircraft and area event."""
 
 import math
-import re
-import sqlite3
-import zlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import zip_longest
-from typing import Annotated, Any, Final, Literal, NamedTuple
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
+from typing import Any, Final, Literal, NamedTuple, TypeAlias
 
 import msgspec
 from msgspec.structs import replace
 
-from skywatch.base.unix_time import UnixTime
 from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Notice
+from skywatch.formats.coverage import Gap, GapNotice
 from skywatch.formats.reports import Account, Flight, Footprint
+from skywatch.formats.spells import Spell
 from skywatch.formats.steps import decode_step
 from skywatch.live.delivery.stories import Story
+from skywatch.live.gateway.checked_tables import CheckedTables, marks_for, sound
+from skywatch.live.gateway.searches import Search, SpellSearch, Window, callsign_label
+from skywatch.migrations.spells import spells_in
 from skywatch.storage.log import Entry
 
-FILE: Final = "history-4.sqlite"
+__all__ = ["ANY_FILE", "FILE", "AlertTables", "Search", "Window"]
+
+FILE: Final = "history-5.sqlite"
 """The number changes with the tables, since a new file is simply filled from the log."""
 ANY_FILE: Final = "history-*.sqlite*"
 
 _SCHEMA = """
--- With no shared memory, a bad disk gives errors and not signals.
-PRAGMA locking_mode = EXCLUSIVE;
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = NORMAL;
-PRAGMA cell_size_check = ON;
--- Each row ends with its own checksum. `total` is the sum of those of all the other tables.
-CREATE TABLE IF NOT EXISTS progress (one INTEGER PRIMARY KEY, step, checksum, total, crc);
 CREATE TABLE IF NOT EXISTS alerts (id INTEGER PRIMARY KEY, alert, crc);
 CREATE TABLE IF NOT EXISTS incidents (incident PRIMARY KEY, opened, worst, crc) WITHOUT ROWID;
-"""
-_SEARCHED = """
 CREATE TABLE IF NOT EXISTS sent# (
-    operator, seq, time, incident, alert, crc, PRIMARY KEY (operator, seq)
+    operator, seq, time, name, alert, crc, PRIMARY KEY (operator, seq)
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS sent_by_time# ON sent# (operator, time);
-CREATE INDEX IF NOT EXISTS sent_by_incident# ON sent# (incident, operator, time);
--- An incident's labels are its address, and every callsign and area event that it has had.
-CREATE TABLE IF NOT EXISTS labels# (
-    label, incident, crc, PRIMARY KEY (label, incident)
+CREATE INDEX IF NOT EXISTS sent_by_name# ON sent# (name, operator, time);
+-- An incident's or a spell's labels are its address, and each callsign and area event it has had.
+CREATE TABLE IF NOT EXISTS labels# (label, name, crc, PRIMARY KEY (label, name)) WITHOUT ROWID;
+-- How long each thing that an operator was sent went on. It lasted less than 2 ** size seconds.
+CREATE TABLE IF NOT EXISTS spans# (
+    name, operator, kind, size, since, until, crc, PRIMARY KEY (name, operator)
 ) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS spans_by_size# ON spans# (kind, operator, size, since);
+CREATE INDEX IF NOT EXISTS spans_by_start# ON spans# (kind, operator, since);
+CREATE TABLE IF NOT EXISTS spells# (name PRIMARY KEY, spell, crc) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS events# (event PRIMARY KEY, summary, crc) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS mergers# (heir, event, crc, PRIMARY KEY (heir, event)) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS noticed# (
     operator, time, event, crc, PRIMARY KEY (operator, time, event)
 ) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS noticed_by_event# ON noticed# (event, operator, time);
 -- A flight's key is its area event, a slash, and then what sets it apart.
 CREATE TABLE IF NOT EXISTS flights# (key PRIMARY KEY, flight, crc) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS footprints# (event PRIMARY KEY, footprint, crc);
-CREATE TABLE IF NOT EXISTS gaps# (operator, gap, crc, PRIMARY KEY (operator, gap)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS gaps# (
+    operator, gap, notice, crc, PRIMARY KEY (operator, gap)
+) WITHOUT ROWID;
 """
-"""A damaged key hides its row from a search, and so from its checksum. So these are kept twice."""
+_ENDLESS = 34  # the size of a span that goes on: longer than all Unix time
+_SIZES = f"(VALUES {', '.join(f'({size})' for size in range(_ENDLESS + 1))})"
 
-
-def _twice(sql: str) -> tuple[str, str]:
-    """For each copy of the tables and indexes whose names end in `#`."""
-    return sql.replace("#", ""), sql.replace("#", "_again")
-
-
-_SCHEMA += "".join(_twice(_SEARCHED))
-_TABLES = re.findall(r"CREATE TABLE IF NOT EXISTS (?!progress)(\w+)", _SCHEMA)
+_Kind: TypeAlias = Literal["incident", "spell", "event", "gap"]
 
 _encode = msgspec.msgpack.Encoder().encode
 _alert = msgspec.msgpack.Decoder(Alert).decode
 _event = msgspec.msgpack.Decoder(AreaEvent).decode
 _flight = msgspec.msgpack.Decoder(Flight).decode
 _footprint = msgspec.msgpack.Decoder(Footprint).decode
-
-
-class Window(msgspec.Struct, forbid_unknown_fields=True):
-    """From `since` up to but not including `until`, by when things were saved."""
-
-    since: UnixTime | None = None
-    until: UnixTime = math.inf
-    order: Literal["oldest", "newest"] = "oldest"
-    limit: Annotated[int, msgspec.Meta(ge=1, le=5000)] = 5000
-
-
-class Search(Window):
-    aircraft: str | None = None  # an address or a callsign
-    area_event: str | None = None
-
-
-class Damaged(Exception):
-    """The file does not hold what was written to it."""
+_spell = msgspec.msgpack.Decoder(Spell).decode
+_gap = msgspec.msgpack.Decoder(Gap).decode
 
 
 class _Row(NamedTuple):
@@ -95,65 +75,31 @@ class _Row(NamedTuple):
     alert: int = 0
 
 
-def _sound(row: Sequence[Any] | None) -> Sequence[Any]:
-    """A row that must exist, without its checksum."""
-    if row is None or zlib.crc32(_encode(row[:-1])) != row[-1]:
-        raise Damaged("a row is missing or changed")
-    return row[:-1]
-
-
-class AlertTables:
-    """A copy of the alert log, so it may be deleted at any time. For one thread at a time.
-
-    `audit` checks all of it, and each row is checked again whenever it is read. Each search
-    is made in both copies.
-    """
+class AlertTables(CheckedTables):
+    """Each search returns a page, and the time to go on from if the window holds more."""
 
     def __init__(self, path: str) -> None:
-        self._db = sqlite3.connect(path)
-        self._total = 0
-        try:
-            self._db.executescript(_SCHEMA)
-        except Exception:
-            self.close()
-            raise
-
-    def audit(self) -> None:
-        """Call this before adding to a file that has been used before."""
-        db = self._db
-        if db.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
-            raise Damaged("its structure is broken")
-        rows = (row for table in _TABLES for row in db.execute(f"SELECT * FROM {table}"))
-        self._total = sum(row[-1] for row in rows if _sound(row))
-        if self._total != self._progress()[2]:
-            raise Damaged("rows are missing")
-
-    def close(self) -> None:
-        self._db.close()
-
-    def progress(self) -> tuple[int, int]:
-        """The last step taken in, and its checksum."""
-        step, checksum, _ = self._progress()
-        return step, checksum
+        super().__init__(path, _SCHEMA)
 
     def add(self, entries: Sequence[Entry]) -> None:
         with self._db:
             for step in (decode_step(entry.data) for entry in entries):
                 for delivery in step.deliveries:
                     self._add_alert(delivery, step.time)
+                for spell in spells_in(step):
+                    self._add_spell(spell)
                 for account in step.accounts:
                     self._add_account(account)
                 for notice in step.notices:
                     self._add_notice(notice, step.time)
                 for told in step.gaps:
-                    self._insert("gaps#", *told.seqs, told.gap.gap)
-            row = 1, entries[-1].number, zlib.crc32(entries[-1].data), self._total
-            self._write("REPLACE INTO progress", row)
+                    self._add_gap(told)
+            self._reach(entries[-1].number, entries[-1].data)
 
     def after(self, operator: str, seq: int, limit: int) -> list[Delivery]:
         """Those that follow with no gap. Only the log can tell a restore's leap from damage."""
         query = "SELECT * FROM sent WHERE operator = ? AND seq > ? ORDER BY seq LIMIT ?"
-        rows = map(_sound, self._db.execute(query, (operator, seq, limit)).fetchall())
+        rows = map(sound, self._db.execute(query, (operator, seq, limit)).fetchall())
         deliveries = []
         for expected, (_, number, *_, alert) in enumerate(rows, seq + 1):
             if number != expected:
@@ -163,28 +109,40 @@ class AlertTables:
 
     def incident(self, operator: str, name: str) -> tuple[Story, list[Alert]] | None:
         """With the alerts that this operator was sent of it, if there were any."""
-        rows = self._search(
-            "SELECT * FROM sent# INDEXED BY sent_by_incident#"
-            " WHERE incident = ? AND operator = ? ORDER BY seq",
-            (name, operator),
-        )
-        alerts = [self._alert(row[-1]) for row in rows]
+        alerts = [self._alert(row.alert) for row in self._sent(operator, name)]
         return (self._story(name, alerts[-1]), alerts) if alerts else None
 
     def incidents(self, operator: str, search: Search) -> tuple[list[Story], float | None]:
-        """Each as its last alert in the page left it, and the time to go on from."""
-        labels = [label.strip().lower() for label in (search.aircraft, search.area_event) if label]
-        source = "sent# INDEXED BY sent_by_time#"
-        if labels:
-            found = " INTERSECT ".join(
-                ["SELECT incident FROM labels# WHERE label = ?"] * len(labels)
-            )
-            source = f"({found}) CROSS JOIN sent# INDEXED BY sent_by_incident# USING (incident)"
-        select = f"SELECT sent#.* FROM {source}"
-        rows, more = self._page(select, labels, operator, search, lambda row: _Row(*row[2:]))
+        """Each as its last alert in the page left it.
+
+        One that went on in the window with no alert is as its last before left it, or its first.
+        """
+        index = "sent_by_name#" if search.labels() else "sent_by_time#"
+        found = self._ordered(f"sent# INDEXED BY {index}", "time", operator, search)
+        rows, more = _page((_Row(*row[2:]) for row in found), search)
         last = {row.name: row.alert for row in sorted(rows, key=lambda row: row.alert)}
-        names = dict.fromkeys(row.name for row in rows)
+        quiet = []
+        for name in self._across_ends("incident", operator, search):
+            if name not in last:
+                sent = self._sent(operator, name)
+                before = [row for row in sent if row.time < search.until]
+                if not before or before[-1].time < search.since:
+                    quiet.append(row := (before or sent[:1])[-1])
+                    last[name] = row.alert
+        names = _merged(rows, quiet, search)
         return [self._story(name, self._alert(last[name])) for name in names], more
+
+    def spells(self, operator: str, search: SpellSearch) -> tuple[list[Spell], float | None]:
+        """Each as last known."""
+        names, more = self._overlapping("spell", operator, search)
+        return [*filter(None, map(self._spell, names))], more
+
+    def spells_of(self, event: str) -> list[Spell]:
+        """Every operator's, with those of the events that have become part of it."""
+        events = [event, *self.merged_into(event)]
+        members = f"SELECT name FROM labels# WHERE label IN ({marks_for(events)})"
+        rows = self._search(f"SELECT * FROM spells# WHERE name IN ({members})", events)
+        return [_spell(row[1]) for row in rows]
 
     def event(self, name: str) -> AreaEvent | None:
         """As its last notice left it."""
@@ -204,58 +162,94 @@ class AlertTables:
 
     def noticed(self, operator: str, name: str) -> bool:
         """Whether the operator was sent a notice of this event."""
-        return bool(self._find("noticed# WHERE operator = ? AND event = ?", operator, name))
-
-    def was_sent_gap(self, operator: str, name: str) -> bool:
-        return bool(self._find("gaps# WHERE operator = ? AND gap = ?", operator, name))
+        return bool(self._notice_times(operator, name))
 
     def events(self, operator: str, window: Window) -> tuple[list[AreaEvent], float | None]:
-        """Those that opened or ended in the window, and the time to go on from."""
-        rows, more = self._page(
-            "SELECT * FROM noticed#", [], operator, window, lambda row: _Row(*row[1:])
+        """Those that had a notice in the window, or went on in it with none."""
+        found = self._ordered("noticed#", "time", operator, window)
+        rows, more = _page((_Row(*row[1:]) for row in found), window)
+        quiet = []
+        for name in self._across_ends("event", operator, window):
+            times = self._notice_times(operator, name)
+            if not any(window.since <= time < window.until for time in times):
+                quiet.append(_Row(times[0], name))
+        return [*filter(None, map(self.event, _merged(rows, quiet, window)))], more
+
+    def gap(self, operator: str, name: str) -> Gap | None:
+        """As its last notice to this operator left it."""
+        row = self._find("gaps# WHERE operator = ? AND gap = ?", operator, name)
+        return _gap(row[2]) if row else None
+
+    def gaps(self, operator: str, window: Window) -> tuple[list[Gap], float | None]:
+        names, more = self._overlapping("gap", operator, window)
+        return [*filter(None, (self.gap(operator, name) for name in names))], more
+
+    def _overlapping(
+        self, kind: _Kind, operator: str, window: Window
+    ) -> tuple[list[str], float | None]:
+        """Paged by when they began. Those that began before the window count from its start."""
+        index = "sqlite_autoindex_spans#_1" if window.labels() else "spans_by_start#"
+        spans = f"(SELECT * FROM spans# INDEXED BY {index} WHERE kind = '{kind}')"
+        found = self._ordered(spans, "since", operator, window)
+        later = (_Row(since, name) for name, *_, since, _ in found)
+        begun = self._across(kind, operator, window, window.since)
+        earlier = [_Row(window.since, name) for name in begun]
+        parts = (earlier, later) if window.order == "oldest" else (later, earlier)
+        rows, more = _page(chain(*parts), window)
+        return [row.name for row in rows], more
+
+    def _across_ends(self, kind: _Kind, operator: str, window: Window) -> list[str]:
+        """Those that went on as the window began, or as it ended."""
+        ends = [time for time in (window.since, window.until) if time < math.inf]
+        names = (name for time in ends for name in self._across(kind, operator, window, time))
+        return [*dict.fromkeys(names)]
+
+    def _across(self, kind: _Kind, operator: str, window: Window, time: float) -> list[str]:
+        """Those with the window's labels that began before that time, and lasted until it."""
+        matches, labels = _matching(window)
+        rows = self._search(
+            f"SELECT spans#.* FROM {_SIZES} AS sizes CROSS JOIN spans# INDEXED BY spans_by_size#"
+            " ON size = sizes.column1 AND since > ? - (1 << sizes.column1)"
+            f" WHERE kind = ? AND operator = ? AND since < ? AND until >= ? {matches}"
+            " ORDER BY since, name",
+            (time, kind, operator, time, time, *labels),
         )
-        return [*filter(None, map(self.event, dict.fromkeys(row.name for row in rows)))], more
+        return [row[0] for row in rows]
 
-    def _page(
-        self,
-        select: str,
-        values: Iterable[str],
-        operator: str,
-        window: Window,
-        shaped: Callable[[Sequence[Any]], _Row],
-    ) -> tuple[list[_Row], float | None]:
-        """A page ends between two times, so that going on from a time misses and repeats none."""
-        newest = window.order == "newest"
-        found = self._search(
-            f"{select} WHERE operator = ? AND time >= ? AND time < ?"
-            f" ORDER BY time {'DESC' if newest else 'ASC'}",
-            (*values, operator, window.since or 0.0, window.until),
+    def _ordered(
+        self, source: str, time: str, operator: str, window: Window
+    ) -> Iterator[Sequence[Any]]:
+        """The operator's rows that have the window's labels, and whose column `time` is in it."""
+        matches, labels = _matching(window)
+        return self._search(
+            f"SELECT * FROM {source} WHERE operator = ? AND {time} >= ? AND {time} < ? {matches}"
+            f" ORDER BY {time} {'DESC' if window.order == 'newest' else 'ASC'}",
+            (operator, window.since, window.until, *labels),
         )
-        rows: list[_Row] = []
-        for row in map(shaped, found):
-            if len(rows) >= window.limit and row.time != rows[-1].time:
-                return rows, rows[-1].time if newest else row.time
-            rows.append(row)
-        return rows, None
 
-    def _search(self, query: str, values: Sequence[object]) -> Iterator[Sequence[Any]]:
-        for row, again in zip_longest(*(self._db.execute(each, values) for each in _twice(query))):
-            yield _sound(row if row == again else None)
+    def _sent(self, operator: str, name: str) -> list[_Row]:
+        rows = self._search(
+            "SELECT * FROM sent# INDEXED BY sent_by_name#"
+            " WHERE name = ? AND operator = ? ORDER BY seq",
+            (name, operator),
+        )
+        return [_Row(*row[2:]) for row in rows]
 
-    def _find(self, where: str, *values: object) -> Sequence[Any] | None:
-        return next(self._search(f"SELECT * FROM {where}", values), None)
-
-    def _progress(self) -> Sequence[int]:
-        row = self._db.execute("SELECT * FROM progress").fetchone()
-        return _sound(row)[1:] if row else (0, 0, 0)
+    def _notice_times(self, operator: str, name: str) -> list[float]:
+        query = "SELECT * FROM noticed# WHERE event = ? AND operator = ? ORDER BY time"
+        return [row[1] for row in self._search(query, (name, operator))]
 
     def _alert(self, number: int) -> Alert:
         row = self._db.execute("SELECT * FROM alerts WHERE id = ?", (number,)).fetchone()
-        return _alert(_sound(row)[1])
+        return _alert(sound(row)[1])
 
     def _incident(self, name: str) -> Sequence[Any]:
         query = "SELECT * FROM incidents WHERE incident = ?"
-        return _sound(self._db.execute(query, (name,)).fetchone())
+        return sound(self._db.execute(query, (name,)).fetchone())
+
+    def _spell(self, name: str) -> Spell | None:
+        row = self._find("spells# WHERE name = ?", name)
+        return _spell(row[1]) if row else None
 
     def _footprint(self, name: str) -> Footprint | None:
         row = self._find("footprints# WHERE event = ?", name)
@@ -270,26 +264,45 @@ class AlertTables:
         (number,) = self._db.execute("SELECT ifnull(max(id), 0) + 1 FROM alerts").fetchone()
         self._insert("alerts", number, _encode(alert))
         self._insert("incidents", name, number, number)
+        story = self._story(name, alert)
         if alert.state == "updated":
-            story = self._story(name, alert)
             story.take(alert)
             if story.worst is alert:
                 self._replace("incidents", "incident", name, self._incident(name)[1], number)
+        else:
+            until = time if alert.state == "closed" else None
+            self._add_span("incident", name, delivery.seqs, story.spoofed_from, until)
         for operator, seq in delivery.seqs.items():
             self._insert("sent#", operator, seq, time, name, number)
-        for label in filter(None, (alert.aircraft, alert.callsign, alert.area_event)):
-            self._insert("labels#", label.lower(), name)
+        self._label(name, alert.aircraft, alert.callsign, alert.area_event)
+
+    def _add_spell(self, version: Spell) -> None:
+        known = self._spell(name := version.key)
+        spell = version.after(known) if known else version
+        self._replace("spells#", "name", name, _encode(spell))
+        is_same_span = known and known.until == spell.until
+        untold = spell.operators - known.operators if known and is_same_span else spell.operators
+        self._add_span("spell", name, untold, spell.since, spell.until)
+        if not known or (known.callsign, known.area_event) != (spell.callsign, spell.area_event):
+            self._label(name, spell.aircraft, spell.callsign, spell.area_event)
 
     def _add_notice(self, notice: Notice, time: float) -> None:
         event, name = notice.event, notice.event.area_event
         self._replace("events#", "event", name, _encode(event))
         for operator in notice.seqs:
             self._insert("noticed#", operator, time, name)
+        until = time if event.state == "ended" else None
+        self._add_span("event", name, notice.seqs, event.spoofed_from, until)
         if event.merged_into:
             self._insert("mergers#", event.merged_into, name)
-            for _, incident in [*self._search("SELECT * FROM labels# WHERE label = ?", [name])]:
-                self._insert("labels#", event.merged_into, incident)
+            for _, member in [*self._search("SELECT * FROM labels# WHERE label = ?", [name])]:
+                self._insert("labels#", event.merged_into, member)
             self._add_account(replace(self.account(name), area_event=event.merged_into))
+
+    def _add_gap(self, notice: GapNotice) -> None:
+        (operator,), gap = notice.seqs, notice.gap
+        self._replace("gaps#", "operator, gap", operator, gap.gap, _encode(gap))
+        self._add_span("gap", gap.gap, [operator], gap.since, gap.issued if gap.ending else None)
 
     def _add_account(self, account: Account) -> None:
         name, footprint = account.area_event, account.footprint
@@ -302,18 +315,37 @@ class AlertTables:
         if footprint and not (known and len(known.struck) >= len(footprint.struck)):
             self._replace("footprints#", "event", name, _encode(footprint))
 
-    def _replace(self, table: str, key: str, *row: object) -> None:
-        for old in {*_twice(f"FROM {table} WHERE {key} = ?")}:
-            self._total -= sum(crc for (crc,) in self._db.execute(f"SELECT crc {old}", row[:1]))
-            self._db.execute(f"DELETE {old}", row[:1])
-        self._insert(table, *row)
+    def _add_span(
+        self, kind: _Kind, name: str, operators: Iterable[str], since: float, until: float | None
+    ) -> None:
+        size = _ENDLESS if until is None else math.ceil(max(until - since, 0)).bit_length()
+        ends = since, math.inf if until is None else until
+        for operator in operators:
+            self._replace("spans#", "name, operator", name, operator, kind, size, *ends)
 
-    def _insert(self, table: str, *row: object) -> None:
-        """Unless a row has that key."""
-        self._total += self._write(f"INSERT OR IGNORE INTO {table}", row)
+    def _label(self, name: str, aircraft: str, callsign: str | None, event: str | None) -> None:
+        for label in filter(None, (aircraft, callsign and callsign_label(callsign), event)):
+            self._insert("labels#", label, name)
 
-    def _write(self, verb: str, row: Sequence[object]) -> int:
-        """The row's checksum, times the copies of it that were written."""
-        crc = zlib.crc32(_encode(row))
-        statements = {*_twice(f"{verb} VALUES (?{', ?' * len(row)})")}
-        return crc * sum(self._db.execute(each, (*row, crc)).rowcount for each in statements)
+
+def _matching(window: Window) -> tuple[str, list[str]]:
+    """Returns SQL's further conditions on a `name`, and their values."""
+    groups = window.labels()
+    each = "AND name IN (SELECT name FROM labels# WHERE label IN ({}))"
+    return " ".join(each.format(marks_for(group)) for group in groups), [*chain(*groups)]
+
+
+def _page(found: Iterable[_Row], window: Window) -> tuple[list[_Row], float | None]:
+    """A page ends between two times, so that going on from a time misses no row."""
+    rows: list[_Row] = []
+    for row in found:
+        if len(rows) >= window.limit and row.time != rows[-1].time:
+            return rows, rows[-1].time if window.order == "newest" else row.time
+        rows.append(row)
+    return rows, None
+
+
+def _merged(rows: list[_Row], others: list[_Row], window: Window) -> list[str]:
+    """Returns each name once, in the window's order."""
+    every = sorted(rows + others, key=lambda row: row.time, reverse=window.order == "newest")
+    return [*dict.fromkeys(row.name for row in every)]

@@ -1,7 +1,6 @@
-"""`/v1/incidents`: current and past incidents, and people's marks on them."""
+"""`/v1/incidents`: current and past incidents."""
 
 import contextlib
-import math
 from collections.abc import AsyncIterator
 from typing import Any
 
@@ -12,17 +11,10 @@ from skywatch.history.archive.sources import Unavailable
 from skywatch.live.delivery.stories import Story
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.evidence import read_evidence
-from skywatch.live.gateway.gateway import (
-    GATEWAY,
-    Gateway,
-    json_response,
-    read_body,
-    read_query,
-)
-from skywatch.live.gateway.history import AlertTables, Search
+from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, read_query
 from skywatch.live.gateway.index import INDEX
-from skywatch.live.gateway.marks import Made, Marking, OtherNote
 from skywatch.live.gateway.queue import QUEUED_S, Queue
+from skywatch.live.gateway.searches import Search
 
 INCIDENT = r"/v1/incidents/{incident:[0-9a-f]{6}-[0-9]{1,10}}"
 GEOJSON = r"{geojson:(\.geojson)?}"
@@ -67,30 +59,6 @@ async def evidence(request: web.Request) -> web.Response:
         return json_response(await read_evidence(gateway, operator, opened, began))
 
 
-@routes.post("/v1/marks")
-async def marks(request: web.Request) -> web.Response:
-    gateway = request.app[GATEWAY]
-    token = await gateway.token(request, "mark")
-    operator, marking = token.operator, await read_body(request, Marking)
-    async with gateway.patience():
-        await gateway.alerts.catch_up()
-        names = [*dict.fromkeys(marking.incidents)]
-        renewals = await _renewals(request, operator, names)
-        seen = math.inf if marking.renewed is None else marking.renewed
-        own = {name: min(time or 0.0, seen) for name, time in zip(names, renewals, strict=True)}
-        covers = max(own.values(), default=0.0)
-        less = {name: time for name, time in own.items() if time < covers}
-        await gateway.record(token, f"mark.{marking.mark or 'removed'}", names, marking.note or "")
-        by, now = token.name or token.id, gateway.node.now()
-        made = Made(marking.mark, covers, marking.note, by, now, keeps_note=True, covers_less=less)
-        try:
-            await gateway.marks.put(operator, names, made, marking.replaces)
-        except OtherNote:
-            await gateway.record(token, "mark.refused", names, "")
-            raise web.HTTPConflict(text="somebody else has just changed the note") from None
-    return json_response(marking)
-
-
 @contextlib.asynccontextmanager
 async def reading_the_past(gateway: Gateway) -> AsyncIterator[None]:
     try:
@@ -121,34 +89,6 @@ async def find(request: web.Request) -> tuple[Gateway, str, Story, list[Alert]]:
     if not found:
         raise web.HTTPNotFound(text="this operator was sent no such incident")
     return gateway, operator, *found
-
-
-async def _renewals(request: web.Request, operator: str, names: list[str]) -> list[float | None]:
-    """When each of these incidents, area events and gaps was last renewed."""
-    alerts = request.app[GATEWAY].alerts
-    found = {name: each.latest.renewed for name, each in alerts.current(operator).items()}
-    found |= {name: gap.renewed for name, gap in alerts.state.gaps.of(operator).items()}
-    found |= {gap.gap: gap.renewed for gap in alerts.state.gaps.ended.get(operator, ())}
-    found |= dict.fromkeys(alerts.current_events(operator))
-    events = {name: (e.ended or e).renewed for name, e in alerts.state.areas.events.items()}
-    if past := [name for name in names if name not in found]:
-        found |= await request.app[INDEX].ask(
-            lambda history: {name: _past_renewal(history, operator, name) for name in past}
-        )
-    return [events.get(name, found[name]) for name in names]
-
-
-def _past_renewal(history: AlertTables, operator: str, name: str) -> float | None:
-    if found := history.incident(operator, name):
-        return found[0].latest.renewed
-    if history.was_sent_gap(operator, name):
-        return None  # it is no longer listed, so its mark is only for the audit log
-    if name.startswith("area-") and (
-        history.noticed(operator, name)
-        or history.incidents(operator, Search(area_event=name, limit=1))[0]
-    ):
-        return event.renewed if (event := history.event(name)) else None
-    raise web.HTTPNotFound(text=f"this operator was not sent {name}")
 
 
 def _began(incident: str) -> int:

@@ -15,8 +15,9 @@ from aiohttp import web
 
 from skywatch.formats.alerts import Delivery
 from skywatch.live.delivery.saved import BATCH_ALERTS, SavedAlerts
+from skywatch.live.gateway.checked_tables import Damaged
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.history import ANY_FILE, FILE, AlertTables, Damaged
+from skywatch.live.gateway.history import ANY_FILE, FILE, AlertTables
 from skywatch.storage.log import Entry
 from skywatch.storage.log.hedging import first_answer
 

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 from typing import Annotated, Any, Final, Literal, TypeAlias
 
 import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from skywatch.base.packing import pack, unpack
@@ -23,7 +25,7 @@ Mark: TypeAlias = Literal["acknowledged", "dismissed"] | None
 
 class Marking(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     incidents: list[str]  # an area event's ID marks the event, and none of its incidents
-    mark: Mark  # None takes a mark back
+    mark: Mark | UnsetType = UNSET  # None takes a mark back. A note alone leaves it as it is.
     renewed: float | None = None  # the newest renewal that the person has been shown; 0 for none
     note: Annotated[str, msgspec.Meta(max_length=LONGEST_NOTE)] | None = None
     replaces: str | None = None  # the note that the person has been shown; empty for none
@@ -39,7 +41,7 @@ class Made(msgspec.Struct, frozen=True, array_like=True):
     note: str | None = None
     by: str | None = None  # the token's name, or else its id
     time: float | None = None
-    noted_by: str | None = None  # if the note was kept from an earlier mark
+    noted_by: str | None = None  # unless the note came with this mark
     keeps_note: bool = False  # an earlier release's mark with no note erased it
     covers_less: dict[str, float] | None = None  # in place of `covers`, for some of a change's IDs
 
@@ -73,7 +75,7 @@ class Marks:
 
     def told(self, operator: str, incident: str, renewed: float | None = None) -> dict[str, Any]:
         """A mark covers what the person could have seen, and not a spoof renewed since."""
-        made = self._marks.get(operator, {}).get(incident, _UNMARKED)
+        made = self._made(operator, incident)
         stands = made.covers >= (renewed or 0.0)
         return {
             "mark": made.mark if stands else None,
@@ -88,20 +90,46 @@ class Marks:
         self, operator: str, incidents: list[str], made: Made, replaces: str | None = None
     ) -> None:
         """Returns once it is saved, and `told` shows it on any gateway that has caught up."""
-        entry, number = pack(FORMAT, (operator, incidents, made)), 0
+        await self._save(operator, incidents, lambda: made, replaces, is_blind=replaces is None)
+
+    async def put_note(
+        self, operator: str, name: str, note: str, by: str, replaces: str | None = None
+    ) -> None:
+        """Saves the standing mark again with this note, unless another entry comes between."""
+
+        def noted() -> Made:
+            return replace(self._made(operator, name), note=note, noted_by=by)
+
+        await self._save(operator, [name], noted, replaces, is_blind=False)
+
+    async def _save(
+        self,
+        operator: str,
+        names: list[str],
+        make: Callable[[], Made],
+        replaces: str | None,
+        *,
+        is_blind: bool,
+    ) -> None:
+        """A change is blind if it does not depend on what is saved."""
+        number = 0
         async with self._putting:
-            if replaces is None:
-                number = await self._ledger.append(entry)
+            if is_blind:
+                number = await self._ledger.append(pack(FORMAT, (operator, names, make())))
             while not number:
                 await self._reach(await self._ledger.last())
-                notes = {self.told(operator, name)["note"] or "" for name in incidents}
-                if notes - {replaces, made.note}:  # the second, if this is a retry
+                made, notes = make(), {self._made(operator, name).note or "" for name in names}
+                if replaces is not None and notes - {replaces, made.note}:  # its own, on a retry
                     raise OtherNote
                 with contextlib.suppress(Conflict):
+                    entry = pack(FORMAT, (operator, names, made))
                     number = await self._ledger.append(entry, after=self._number)
             await self._reach(await self._ledger.last_of_majority(number))
             if self._change_bytes > max(self._whole_bytes, LEAST_TO_COMPACT):
                 await self._compact()
+
+    def _made(self, operator: str, name: str) -> Made:
+        return self._marks.get(operator, {}).get(name, _UNMARKED)
 
     async def catch_up(self) -> None:
         """With every `put` that has returned, on any gateway. It needs no leader."""
@@ -144,7 +172,7 @@ def _change(data: bytes) -> tuple[str, list[str], Made]:
     if not data.startswith(_FIRST_FORMAT.encode()):
         return unpack(FORMAT, data, tuple[str, list[str], Made])
     operator, marking, covers = unpack(_FIRST_FORMAT, data, tuple[str, Marking, float])
-    return operator, marking.incidents, Made(marking.mark, covers)
+    return operator, marking.incidents, Made(marking.mark or None, covers)
 
 
 def _whole(data: bytes) -> _Whole:

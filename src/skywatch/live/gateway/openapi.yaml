@@ -5,6 +5,7 @@ info:
   description: >
     Verdicts on aircraft positions, and alerts for spoofed aircraft. Advisory only; not certified
     surveillance. Any gateway answers any request. Times are Unix seconds. Errors are plain text.
+    A query parameter that is not described here, or is empty or given twice, is refused with 400.
   license: { name: Apache 2.0, identifier: Apache-2.0 }
 security: [{ bearer: [] }]
 
@@ -95,14 +96,15 @@ paths:
     get:
       summary: Incidents, current or past
       description: >
-        With no query, those that are open or lately closed. With one, those that match it and had
-        an alert in its window, each as its last alert in the page left it.
+        With no query, those that are open or lately closed. With one, those that match it and went
+        on in its window, each as its last alert in the page left it.
       parameters: &search
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
         - $ref: "#/components/parameters/Order"
         - $ref: "#/components/parameters/Limit"
-        - { name: aircraft, in: query, description: An address or a callsign., schema: { type: string } }
+        - { name: aircraft, in: query, description: "Addresses or callsigns, with commas.", schema: { type: string } }
+        - $ref: "#/components/parameters/Callsign"
         - { name: area_event, in: query, schema: { type: string } }
       responses:
         "200":
@@ -180,12 +182,38 @@ paths:
                   identical: { type: boolean }
                   verdict: { $ref: "#/components/schemas/AnyVerdict" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/spells:
+    get:
+      summary: When aircraft were spoofed, without a fix, or degraded
+      description: >
+        The spells of aircraft that this operator was sent meanwhile, which overlap the window.
+        They are ordered and paged by `since`. Oldest first, one that goes on comes in later pages too.
+      parameters:
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - $ref: "#/components/parameters/Order"
+        - $ref: "#/components/parameters/Limit"
+        - { name: aircraft, in: query, description: "Addresses, with commas.", schema: { type: string } }
+        - $ref: "#/components/parameters/Callsign"
+        - { name: area_event, in: query, schema: { type: string } }
+      responses:
+        "200":
+          description: The spells, each as last known.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Dated"
+                required: [spells, next]
+                properties:
+                  spells: { type: array, items: { $ref: "#/components/schemas/Spell" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/area-events:
     get:
       summary: Area events, current or past
       description: >
         With no query, those of the current incidents, and jamming that goes on or ended lately.
-        With one, those that opened or ended in its window.
+        With one, those that went on in its window.
       parameters: &window
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
@@ -227,6 +255,7 @@ paths:
                 required: [incidents]
                 properties:
                   incidents: { type: array, items: { $ref: "#/components/schemas/Incident" } }
+                  degraded_aircraft: { type: array, items: { type: string } }
                   no_fix_aircraft: { type: array, items: { type: string } }
                   next: { $ref: "#/components/schemas/Next" }
         default: { $ref: "#/components/responses/Error" }
@@ -343,9 +372,13 @@ paths:
   /v1/coverage/gaps:
     get:
       summary: The parts of the region that have gone blind
+      description: >
+        With no query, those that are open or ended in the last 10 minutes. With one, those that
+        went on in its window.
+      parameters: *window
       responses:
         "200":
-          description: Those that are open, and those that ended in the last 10 minutes.
+          description: The gaps.
           content:
             application/json:
               schema:
@@ -355,6 +388,7 @@ paths:
                   seq: { type: integer, description: The operator's last notice of a gap. }
                   gaps: { type: array, items: { $ref: "#/components/schemas/Gap" } }
                   ended: { type: array, items: { $ref: "#/components/schemas/Gap" } }
+                  next: { $ref: "#/components/schemas/Next" }
         default: { $ref: "#/components/responses/Error" }
   /v1/coverage/notices:
     get:
@@ -368,7 +402,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /v1/marks:
     post:
-      summary: Acknowledge or dismiss current incidents, area events and gaps, as a person
+      summary: Acknowledge, dismiss or leave a note on incidents, area events and gaps, as a person
       description: Needs the role `mark`. Only this operator sees the mark. It moves no cursor and stops no alert.
       requestBody:
         required: true
@@ -483,11 +517,12 @@ components:
     LastEventId: { name: Last-Event-ID, in: header, schema: { type: string } }
     Since: { name: since, in: query, schema: { type: number, minimum: 0, exclusiveMaximum: 10000000000 } }
     Until: { name: until, in: query, schema: { type: number, minimum: 0, exclusiveMaximum: 10000000000 } }
+    Callsign: { name: callsign, in: query, description: "Whole callsigns, with commas.", schema: { type: string } }
     Order: { name: order, in: query, schema: { enum: [oldest, newest], default: oldest } }
     Limit:
       name: limit
       in: query
-      description: The alerts or notices that a page covers. It never parts those saved together.
+      description: The alerts, notices, spells or gaps that a page covers. It never parts those of one time.
       schema: { type: integer, minimum: 1, maximum: 5000, default: 5000 }
     AreaEvent:
       name: area_event
@@ -664,6 +699,29 @@ components:
           enum: [confirmed, unconfirmed]
           description: Unconfirmed while an innocent cause would give the same evidence. It never falls.
         ending: { enum: [cleared, unheard, null] }
+    Spell:
+      description: One aircraft's unbroken time under one effect.
+      type: object
+      required:
+        [aircraft, callsign, incident, area_event, effect, since, until, last_seen, ending, lat, lon,
+         radius_km, altitude_ft, recovered_lat, recovered_lon, recovered_radius_km]
+      properties:
+        aircraft: { type: string, pattern: "^[0-9a-f]{6}$" }
+        callsign: { type: [string, "null"] }
+        incident: { type: [string, "null"] }
+        area_event: { type: [string, "null"] }
+        effect: { enum: [spoofed, no_fix, degraded] }
+        since: { type: number }
+        until: { type: [number, "null"], description: Null while it goes on. }
+        last_seen: { type: number, description: When it was last heard under this effect. }
+        ending: { enum: [recovered, unheard, null] }
+        lat: { type: [number, "null"], description: Where it really was when it was struck. }
+        lon: { $ref: "#/components/schemas/Maybe" }
+        radius_km: { $ref: "#/components/schemas/Maybe" }
+        altitude_ft: { type: [integer, "null"] }
+        recovered_lat: { $ref: "#/components/schemas/Maybe" }
+        recovered_lon: { $ref: "#/components/schemas/Maybe" }
+        recovered_radius_km: { $ref: "#/components/schemas/Maybe" }
     Next:
       type: [number, "null"]
       description: If the window holds more, the `since` to ask with next; with `order=newest`, the `until`.
@@ -677,6 +735,12 @@ components:
         area_event: { type: string }
         kind: { enum: [spoofing, jamming], description: Jamming may hold spoofed aircraft too. }
         no_fix_count: { type: integer }
+        degraded_count: { type: [integer, "null"] }
+        opened: { type: [number, "null"], description: When its first notice was made. }
+        source_lat: { type: [number, "null"], description: Of a 95% circle round the transmitter. }
+        source_lon: { $ref: "#/components/schemas/Maybe" }
+        source_radius_km: { $ref: "#/components/schemas/Maybe" }
+        renewal: { enum: [grew, moved, resumed, spoofs, null], description: Why it was last renewed. }
         spoofed_count: { type: [integer, "null"] }
         renewed: { type: [number, "null"], description: A mark from before this has lapsed. }
         strays: { type: array, items: { type: string }, description: Its current incidents that may be of another attack. Not in notices. }
@@ -760,7 +824,8 @@ components:
     Mark: { enum: [acknowledged, dismissed, null] }
     Marking:
       type: object
-      required: [incidents, mark]
+      description: With no `mark`, it is a `note` on one ID, whose mark stays as it is.
+      required: [incidents]
       properties:
         incidents: { type: array, items: { type: string } }
         mark: { $ref: "#/components/schemas/Mark" }
