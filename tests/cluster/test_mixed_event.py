@@ -57,7 +57,8 @@ def supervise(run, page):
     (mapper,) = cluster.active("calibrator")
     doomed = cluster.nodes(machine=mapper["machine"])
     machines = [node["machine"] for node in cluster.nodes(role="gateway")]
-    addresses, token = cluster.status()["api"], cluster.token()
+    addresses = cluster.status()["api"]
+    token = cluster.run("token", "world", "--role=mark").stdout.strip()
     client = Client(addresses, token)
     page.goto(f"{addresses[machines.index(mapper['machine'])]}/#token={token}")
 

@@ -43,7 +43,8 @@ PATIENCE_S = 300
 class Story(Run):
     def __init__(self, cluster, simulation):
         super().__init__(cluster, simulation)
-        self.addresses, self.token = cluster.status()["api"], cluster.token()
+        self.addresses = cluster.status()["api"]
+        self.token = cluster.run("token", "world", "--role=mark", "--role=deliver").stdout.strip()
         self.notices = []
 
     async def tell(self):
