@@ -27,8 +27,7 @@ quick: install
 	$(BIN)/pytest -q -m "not cluster" -n $$(nproc) --maxprocesses 8 $(QUICK)
 
 test: install
-	$(BIN)/pytest -q -m "not cluster" -n $$(nproc) --maxprocesses 8 --dist loadfile
-	$(BIN)/pytest -q -m cluster -n $$(( ($$(nproc) + 6) / 7 )) --dist loadfile
+	$(BIN)/python -m tests.run
 
 faults: install
 	$(BIN)/python -m tests.faults local --out run/faults --jobs $(JOBS)

@@ -22,9 +22,9 @@ from skywatch.cluster.registry import Change, Settings
 from skywatch.history.archive.manifest import decode_manifest
 from tests.cluster.released.samples import move_to_free_ports, unpack
 from tests.support.cluster import Cluster, skywatch, wait_until
+from tests.support.releases import RELEASES, python_of
 
 pytestmark = pytest.mark.cluster
-RELEASES = ("cb68ade", "4e097ac", "9566138", "2335af33", "d751e578")
 SAMPLES = [f"{release}-{form}" for release in RELEASES for form in ("backup", "cluster")]
 
 
@@ -46,22 +46,10 @@ def old(request, tmp_path_factory):
         )
 
 
-@pytest.fixture(scope="module")
-def old_pythons(pytestconfig):
+@pytest.fixture
+def old_pythons():
     """The options that name every release's Python."""
-    return [f"--old-python={python_of(release, pytestconfig.cache)}" for release in RELEASES]
-
-
-def python_of(release, cache):
-    """This Python, with a release's source from the repository's history."""
-    folder = cache.mkdir(release)  # where its compiled code lasts between runs
-    command = ["git", "archive", release, "src"]
-    source = subprocess.check_output(command, cwd=Path(__file__).parents[2])
-    subprocess.run(["tar", "x", "--skip-old-files"], cwd=folder, input=source, check=True)
-    python = folder / "python"
-    python.write_text(f'#!/bin/sh\nPYTHONPATH="{folder}/src" exec "{sys.executable}" "$@"\n')
-    python.chmod(0o700)
-    return python
+    return [f"--old-python={python_of(release)}" for release in RELEASES]
 
 
 def exported(cluster, what, folder):

@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import skywatch
-from tests.faults.upgrades import PYTHON, write_python
+from tests.faults.upgrades import PYTHON, use_source
 from tests.support.cluster import SKYWATCH
 
 ROLLING = "upgrade-machines-rolling"
@@ -35,7 +35,7 @@ def build_next(record):
         text, count = re.subn(old, new, (copy / name).read_text())
         assert count == 1, f"{name} has changed: find a new place for this edit"
         (copy / name).write_text(text)
-    write_python(record, source.parent)
+    use_source(record, source.parent)
     os.environ["PYTHONPATH"] = str(copy.parent)
 
 

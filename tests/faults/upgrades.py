@@ -10,6 +10,7 @@ from pathlib import Path
 
 from tests.faults.fleet import Fleet
 from tests.support.cluster import SKYWATCH, Cluster
+from tests.support.releases import python_of, write_python
 
 RELEASES = {
     "upgrade-up": "9566138",
@@ -23,20 +24,14 @@ PYTHON = "released/python"
 """In the record: a Python that runs the release."""
 
 
+def use_source(record, source):
+    """Has the record's release be this source."""
+    (record / PYTHON).parent.mkdir()
+    write_python(record / PYTHON, source)
+
+
 def check_out(record, release):
-    """Its source is kept beside the record."""
-    (source := record / "released").mkdir()
-    repository = Path(__file__).parents[2]
-    archive = subprocess.check_output(["git", "archive", f"{release}:src"], cwd=repository)
-    subprocess.run(["tar", "-x", "-C", source], input=archive, check=True)
-    write_python(record, source)
-
-
-def write_python(record, source):
-    python = record / PYTHON
-    python.parent.mkdir(exist_ok=True)
-    python.write_text(f'#!/bin/sh\nPYTHONPATH="{source}" exec "{sys.executable}" "$@"\n')
-    python.chmod(0o755)
+    use_source(record, python_of(release).with_name("src"))
 
 
 class ReleasedCluster(Cluster):

@@ -3,6 +3,7 @@ from functools import partial
 
 from skywatch.core.model.model import ENGINE_VERSION
 from tests.core.engine.fingerprint.test_evidence import Crowd
+from tests.core.engine.mixtures import untaught_verdicts
 from tests.core.engine.stage import HEAD, Stage, cruise
 
 DIGESTS = {"6": "aa9aecd5dcd4ddda"}
@@ -26,6 +27,9 @@ def test_verdicts_change_only_with_the_engine_version():
     fields = (
         "id",
         "after_seq",
+        "time",
+        "time_basis",
+        "vertical_resolution_km",
         "outvoted",
         "verdict",
         "resolution_km",
@@ -33,7 +37,7 @@ def test_verdicts_change_only_with_the_engine_version():
         "incident",
         "true_radius_km",
     )
-    verdicts = stage.run() + crowd.run()
+    verdicts = [*stage.run(), *crowd.run(), *untaught_verdicts()]
     rows = sorted(repr([verdict[name] for name in fields]) for verdict in verdicts)
     digest = hashlib.sha256("".join(rows).encode()).hexdigest()[:16]
     assert digest == DIGESTS[ENGINE_VERSION]
