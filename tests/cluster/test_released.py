@@ -3,12 +3,9 @@
 import asyncio
 import contextlib
 import json
-import subprocess
-import sys
 from collections import Counter
 from itertools import chain
 from operator import itemgetter
-from pathlib import Path
 from types import SimpleNamespace
 
 import pyarrow.parquet as pq

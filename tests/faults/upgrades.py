@@ -4,9 +4,7 @@ A run that names one of these starts on its release. The whole cluster stops for
 """
 
 import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from tests.faults.fleet import Fleet
 from tests.support.cluster import SKYWATCH, Cluster

@@ -20,6 +20,21 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 gc.set_threshold(50_000)
 atexit.register(gc.freeze)
 
+_SECTIONS = {
+    "To try it": "demo simulate",
+    "For operators": "watch asterix",
+    "For volunteers": "feed",
+    "For analysts": "import score export replay",
+    "For administrators, to run a cluster": (
+        "up init serve status start machines reshard upgrade use-nats"
+    ),
+    "For administrators, to give access": (
+        "operators token tokens webhooks receivers hubs joining credentials audit"
+    ),
+    "For administrators, to keep the data": "backup restore retention object-store give-up",
+    "For developers": "evaluate bench",
+}
+
 
 def _module(command: str) -> str:
     return "import_" if command == "import" else command.replace("-", "_")
@@ -39,10 +54,9 @@ class _Commands(click.Group):
         return command
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
-        with formatter.section("Commands"):
-            formatter.write_dl(
-                [(name, self._summary(ctx, name)) for name in self.list_commands(ctx)]
-            )
+        for title, names in _SECTIONS.items():
+            with formatter.section(title):
+                formatter.write_dl([(name, self._summary(ctx, name)) for name in names.split()])
 
     def _summary(self, ctx: click.Context, name: str) -> str:
         """The first sentence of its help. Reading the source is far quicker than importing."""

@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections import Counter, defaultdict
 from contextlib import contextmanager
+from functools import cache
 from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
@@ -110,7 +111,8 @@ def last_words(cluster):
     return set(said.values())
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
+@cache  # a shared fixture would keep all these slow tests on one worker
 def calm():
     async def scenario(world):
         cluster = Cluster(world)
