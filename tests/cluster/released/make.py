@@ -28,6 +28,7 @@ WORLD = {"receivers": 14, "aircraft": 7, "other_frames": 1, "routine_faults": "f
 ATTACKS = {"quiet_s": 12, "attacks": '[{"kind": 1, "size": 200}]', "attacks_per_minute": 2}
 FED_S = 136  # four segments, of which the last holds a checkpoint, and then some more
 INPUTS = ("--receivers", "receivers.csv", "--operators", "operators.geojson")
+ROLES = ("--role=read", "--role=mark", "--role=deliver")
 
 
 class Release:
@@ -89,7 +90,7 @@ def make(release):
     write_operators(folder / "operators.geojson", ["world"])
     release.run("score", "world/recording.parquet", *INPUTS, "--out=world", "--save-model=model")
     with release.up("cluster", "--model=model") as status:
-        token = release.run("token", "world", "--dir=cluster").stdout.strip()
+        token = release.run("token", "world", *ROLES, "--dir=cluster").stdout.strip()
         feeds = (f"--feed={address}" for address in status["feed"])
         with release.running(*simulation(duration_s=600, seed=1, attack_s=600, **ATTACKS), *feeds):
             received = asyncio.run(operate(Client(status["api"], token)))

@@ -56,22 +56,24 @@ def table_writer(path: Path, schema: pa.Schema) -> Iterator[Callable[[pa.Table],
 
 @contextlib.contextmanager
 def recording_writer(
-    path: Path, ids: Sequence[str], with_id: bool = False
-) -> Iterator[Callable[[Array], None]]:
+    path: Path, ids: Sequence[str], with_id: bool = False, more: Sequence[pa.Field] = ()
+) -> Iterator[Callable[..., None]]:
     """Gives a function that appends FRAME rows, whose `receiver` is an index into `ids`.
 
-    A negative `id` is written as null.
+    A negative `id` is written as null. After the rows, it takes a column for each of `more`.
     """
     names = pa.array(ids, pa.string())
 
-    def table(frames: Array) -> pa.Table:
+    def table(frames: Array, *others: pa.Array) -> pa.Table:
         columns = {"id": pa.array(frames["id"], mask=frames["id"] < 0)} if with_id else {}
         columns["receiver"] = pa.DictionaryArray.from_arrays(frames["receiver"].copy(), names)
         columns |= {name: frames[name] for name in ("server_time", "clock", "signal")}
-        return pa.table({**columns, "frame": _frame_column(frames, path.suffix.lower() == ".csv")})
+        columns["frame"] = _frame_column(frames, path.suffix.lower() == ".csv")
+        return pa.table(columns | dict(zip((each.name for each in more), others, strict=True)))
 
-    with table_writer(path, table(np.zeros(0, FRAME)).schema) as write:
-        yield lambda frames: write(table(frames))
+    empty = table(np.zeros(0, FRAME), *(pa.nulls(0, each.type) for each in more))
+    with table_writer(path, empty.schema) as write:
+        yield lambda *parts: write(table(*parts))
 
 
 def as_text_cells(texts: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
