@@ -1,6 +1,6 @@
 # A start with clocks days ahead thins the archive that much early
 
-**Open** for a retention of one day. Found by a review of the limits that the manual admitted, and shown in simulation.
+Found by a review of the limits that the manual admitted, and shown in simulation.
 
 **How it showed.** With a retention of two days, a start with the clocks a year ahead thinned what was minutes old.
 
@@ -14,9 +14,9 @@ An administrator who sets or shortens the retention vouches for the time before 
 Yet keeping data is the safe answer to both, so now no stop of over two hours counts, and data is kept two hours longer for one that the catalogue cannot show. An archiver finds the stops once, by bisection, and remembers them.
 Letting all stops together count for one day was the other design, but it would leave every retention a day short.
 
-**What is left.** A retention of one day still counts stops of up to a week. That is for compatibility alone: the scripts above, and programs like them, set one day and then move the clocks. Deleting `LONGEST_COUNTED_S` cures it.
+**A third fix.** A retention of one day went on counting stops of up to a week, for the sake of those scripts alone. That exception is deleted, so every retention has one rule. The tests that let days pass now have an administrator vouch for them.
 An administrator who sets the retention while the clocks are ahead vouches for them.
 
 **Cost.** After a true stop, older data stays that much longer, so a cluster that runs eight hours a day keeps it three times as long. An archiver of an earlier release still thins its own copies.
 
-**Test.** `test_clocks_that_are_far_ahead_thin_nothing` in tests/history/archive/test_retention.py. `test_nor_do_they_with_a_retention_of_one_day` is expected to fail at three days. `test_lengthening_a_retention_under_fast_clocks_deletes_nothing` is there too.
+**Test.** `test_clocks_that_are_far_ahead_thin_nothing` in tests/history/archive/test_retention.py. `test_nor_do_they_with_a_retention_of_one_day` and `test_lengthening_a_retention_under_fast_clocks_deletes_nothing` are there too.

@@ -20,9 +20,9 @@ The same captures now have every frame within 2 s, and no late verdict.
 A replay that was longer than the overlap still won, and we wrongly thought that nothing told the two apart. But the overlap has every aircraft in view, and a replay seldom does. We let the run with the most aircraft win.
 An independent test of that fix replayed 5 s of eight aircraft under a sky of three, and 1,111 of 3,265 frames were 200 s out, with exit 0.
 
-Now the longest run must also have twice the aircraft of any other, or the import is refused. That costs captures which used to merge, rightly or wrongly.
+Next the longest run also had to have twice the aircraft of any other. A replay that was both longer and of twice the aircraft still won.
 
-**Open.** A replay that is both longer and of twice the aircraft still wins. Refusing every second run would cure it, and refuse any captures of a replay attack.
+**The rule now.** Any second run is refused, since the same bytes could be either run's overlap. The cost is that captures of a replay attack must be imported one at a time.
 
-**Tests.** In tests/offline/importers/test_import.py, `test_bytes_sent_again_after_another_capture_ended_do_not_move_a_capture` and
-`test_captures_that_share_only_recurring_bytes_are_refused`. All three cases failed before. `test_a_replay_that_could_be_the_overlap_is_refused` is of the second fix, and the next is expected to fail.
+**Tests.** In tests/offline/importers/test_import.py, `test_bytes_that_recur_after_another_capture_ended_do_not_move_a_capture` and
+`test_captures_that_share_only_recurring_bytes_are_refused`. `test_a_replay_that_could_be_the_overlap_is_refused` and the two after it hold the rule.
