@@ -8,6 +8,7 @@ import pytest
 from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION
 from skywatch.live.ingest.congestion import Congestion
 from skywatch.live.ingest.connections import Sweep
+from skywatch.live.ingest.flows import Flows
 
 LATE = CLOCKED | BACKLOG
 
@@ -66,9 +67,51 @@ def test_a_missing_packet_counts_only_while_its_feeder_answers_probes(unheard_s,
     assert bool(congestion.lasted_s) == is_congested
 
 
-@pytest.mark.xfail(reason="delay-not-shown", strict=True, raises=AssertionError)
-def test_a_crowd_with_no_counters_whose_flow_falls_to_a_third_may_be_behind_a_queue():
-    congestion = Congestion()
-    for second in range(100, 170):
-        congestion.note(copies(([*range(40)] * (30 if second < 160 else 10), 0)), second)
-    assert congestion.lasted_s
+def behind(share, flags=0, rate=40.0, every=1, seconds=300):
+    """The ticks' times at which a node is behind, if 40 feeds send `share(time)` of their `rate`.
+
+    Each writes at `every` so many ticks.
+    """
+    congestion, flows, rng, times = Congestion(), Flows(), np.random.default_rng(0), []
+    unsent = np.zeros(40, np.int64)
+    for tick in range(5 * seconds):
+        unsent += rng.poisson(rate * share(now := tick / 5) / 5, 40)
+        frames = unsent * (tick % every == 0)
+        unsent -= frames
+        heard = copies((np.flatnonzero(frames), flags))
+        congestion.note(heard, now, None, flows.collapsed(frames, now))
+        times += [now] * bool(congestion.lasted_s)
+    return times
+
+
+@pytest.mark.parametrize("every", [1, 5])
+def test_a_crowd_with_no_counters_is_behind_from_when_its_flow_collapses_until_it_is_made_up(every):
+    """A queue that drops nothing gives these bytes, and so does a sky that empties and fills."""
+    times = behind(
+        lambda now: 1 / 3 if 60 <= now < 90 else 3 if 90 <= now < 100 else 1, every=every
+    )
+
+    assert 60 < times[0] <= 63 and 90 < times[-1] < 100
+    assert len(times) == round(5 * (times[-1] - times[0])) + 1
+
+
+def test_a_lower_flow_becomes_the_usual_one():
+    assert 200 < behind(lambda now: 1 / 3 if now > 100 else 1, seconds=400)[-1] < 240
+
+
+@pytest.mark.parametrize(
+    ("share", "crowd"),
+    [
+        (lambda now: 1 / 3 if now > 60 else 1, {"flags": CLOCKED}),
+        (lambda now: 1 / 3 if now > 60 else 1, {"rate": 5.0}),
+        (lambda now: 0 if 60 < now < 90 or now > 150 else 1, {}),
+        (lambda now: 100 if 10 < now < 13 else 1, {}),
+        (lambda now: 1 - now / 600, {}),
+        (lambda now: 0.6 if now > 60 else 1, {}),
+        (lambda _: 1, {"rate": 16.0}),
+        (lambda _: 1, {"every": 10}),
+    ],
+    ids=["counters", "few aircraft", "silence", "a backlog", "dusk", "a dip", "chance", "batches"],
+)
+def test_what_is_no_collapse(share, crowd):
+    assert not behind(share, **crowd)

@@ -12,8 +12,9 @@ import pytest
 from skywatch.core.intake.records import BACKLOG
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest import recorder as recording
-from skywatch.live.ingest.holding import RESERVE_BYTES, Holding
+from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.recorder import LostError
+from skywatch.live.ingest.reserve import RESERVE_BYTES
 from tests.feed.test_feeder import feeding
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_recorder import Log, batch_of
@@ -162,7 +163,7 @@ def test_the_reserve_takes_room_where_allocating_only_sets_a_length(tmp_path, mo
 async def test_a_node_is_full_only_when_it_holds_more_than_its_disk_has_left(tmp_path, monkeypatch):
     monkeypatch.setattr(recording, "MOST_WAITING", 5)
     free = 20 * recording.HELD_BYTES
-    monkeypatch.setattr(Holding, "free_bytes", lambda _: free)
+    monkeypatch.setattr(Holding, "room", lambda _: free)
     async with Log().recorder(tmp_path) as recorder:
         for time in (1.0, 2.0):
             recorder.add(batch_of(range(5)), time, False)

@@ -101,7 +101,7 @@ async def test_a_node_that_is_cut_off_and_full_sends_its_feeders_on(monkeypatch)
         reader, _writer = await rig.connect("r0")
         await cut_off(rig)
         with monkeypatch.context() as patch:
-            patch.setattr("skywatch.live.ingest.recorder.MOST_IN_MEMORY", -1)
+            patch.setattr("skywatch.live.ingest.recorder.Recorder.is_full", True)
             await until(reader.at_eof)
         rig.world.cuts.clear()
 

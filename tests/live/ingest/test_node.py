@@ -60,7 +60,7 @@ async def cut_off(rig):
 async def send_away(rig, reader):
     """As a node does that is cut off, and has no more room."""
     await cut_off(rig)
-    with mock.patch.object(recorder, "MOST_IN_MEMORY", -1):
+    with mock.patch.object(recorder.Recorder, "is_full", True):
         await closed(reader)
 
 
@@ -869,7 +869,8 @@ async def test_a_node_that_alone_is_behind_keeps_only_connections_until_it_is_fu
         await feed_until(lambda: len(sent) > enough)
         assert not only[0].at_eof()
         with monkeypatch.context() as patch:
-            patch.setattr(recorder, "MOST_IN_MEMORY", -1)
+            patch.setattr(recorder, "MOST_WAITING", -1)
+            patch.setattr(recorder, "HELD_BYTES", 2**62)
             await closed(only[0])
         recovered.set()
         for _, writer in (only, spare, other):
@@ -889,37 +890,6 @@ async def test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them
         recovered.set()
         writer.close()
     assert not sent_away
-
-
-async def test_a_node_that_is_full_stops_reading_and_keeps_its_feeders(monkeypatch):
-    async with Rig() as rig:
-        reader, writer = await rig.connect("r0")
-        writer.write(messages([0]))
-        await until(lambda: rig.serials(0) == [0])
-        with monkeypatch.context() as patch:
-            patch.setattr(recorder, "MOST_IN_MEMORY", -1)
-            writer.write(messages([1]))
-            await asyncio.sleep(3)
-            assert rig.serials(0) == [0] and rig.headers()[-1].backlog and not reader.at_eof()
-        await until(lambda: rig.serials(0) == [0, 1])
-        writer.close()
-    assert rig.receptions()["flags"][-1] & BACKLOG
-
-
-async def test_a_node_that_is_full_leaves_new_connections_to_the_kernel(monkeypatch):
-    dials = 3 * CONNECTIONS_PER_SENDER
-    async with Rig() as rig:
-        monkeypatch.setattr(recorder, "MOST_IN_MEMORY", -1)
-        await until(lambda: rig.headers() and rig.headers()[-1].backlog)
-        for serial in range(dials):
-            _, writer = await rig.connect("r0")
-            writer.write(messages([serial]))
-            writer.close()
-        entries = len(rig.headers())
-        await until(lambda: len(rig.headers()) > entries + 3)
-        assert rig.nodes[0].facts["feeders"] == 0
-        monkeypatch.undo()
-        await until(lambda: sorted(rig.serials(0)) == [*range(dials)])
 
 
 @contextlib.asynccontextmanager

@@ -12,7 +12,7 @@ from skywatch.base.packing import pack
 from skywatch.core.intake.records import BACKLOG, EXCESS, RECEPTION, UPTIME, Batch, empty_batch
 from skywatch.formats.receptions import Header
 from skywatch.live.ingest import recorder as recording
-from skywatch.live.ingest.holding import RESERVE_BYTES, Holding
+from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.recorder import Outlet, Recorder
 from tests.live.ingest.rig import until
 
@@ -157,25 +157,6 @@ async def test_a_parcel_that_cannot_be_opened_just_now_waits_and_is_not_lost(tmp
             await log.tick(recorder, batch_of([8]), 1.0)
         await log.tick(recorder, batch_of([9]), 1.2)
     assert log.serials() == [[8], [7, 9]]
-
-
-def test_parcels_are_held_on_a_disk_that_others_keep_full(tmp_path, monkeypatch):
-    holding, reserve = Holding(tmp_path), tmp_path / "reserve"
-    assert holding.reserve()
-    assert reserve.stat().st_blocks * 512 >= RESERVE_BYTES
-
-    def sync(_file):
-        if sum(path.stat().st_size for path in tmp_path.iterdir()) > room:
-            raise OSError(errno.ENOSPC, "No space left on device")
-
-    monkeypatch.setattr(os, "fsync", sync)
-    for number in range(50):
-        room = sum(path.stat().st_size for path in tmp_path.iterdir())
-        holding.hold(number, batch_of([number]))
-    assert [holding.read(n).receptions["body"][0] for n in holding.numbers()] == list(range(50))
-    holding.release(holding.numbers())
-    assert holding.reserve()
-    assert [path.stat().st_size for path in tmp_path.iterdir()] == [RESERVE_BYTES]
 
 
 async def test_what_the_first_format_held_is_recorded_unless_the_log_has_it(tmp_path):

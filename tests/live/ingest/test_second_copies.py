@@ -42,8 +42,8 @@ class Disk(holding.Holding):
     def reserve(self):
         return True
 
-    def free_bytes(self):
-        return 0
+    def room(self):
+        return 1 << 30
 
     def numbers(self):
         return sorted(self.files)
@@ -70,6 +70,8 @@ class Crowd:
         self.reported_at = START
         self.owed = set()  # what a node has read, and then had time to make safe
         self.recorded_at = np.full(len(heard), np.inf)
+        self.first_read, self.first_logged = np.full((2, len(heard)), np.inf)
+        self.made_sooner = np.zeros(len(heard), bool)  # by a copy that was recorded after another
         self.disks = [Disk() for _ in MACHINES]
         self.nodes = [world.spawn(machine, self.ingest) for machine in MACHINES]
 
@@ -84,6 +86,10 @@ class Crowd:
         logged = join([batch.receptions for index in range(3) for batch in self.batches(index)])
         return np.bincount(logged["body"].astype(int), minlength=len(self.heard))
 
+    def needless_copies(self):
+        """The same, but for a second copy that gave the reception an earlier time."""
+        return self.copies() - self.made_sooner
+
     async def ingest(self, store):
         index = MACHINES.index(store.machine)
         log = await store.log(f"receptions-{index}")
@@ -94,7 +100,11 @@ class Crowd:
 
         async def commit(header, batch):
             await writer.append(encode_entry(header, batch, 1))
-            np.minimum.at(self.recorded_at, batch.receptions["body"].astype(int), header.through)
+            serials, read = batch.receptions["body"].astype(int), batch.receptions["server_time"]
+            np.minimum.at(self.recorded_at, serials, header.through)
+            before = self.first_logged[serials]
+            self.made_sooner[serials] |= (read < before - TICK_S / 2) & np.isfinite(before)
+            np.minimum.at(self.first_logged, serials, read)
             courier.send(batch.receptions)
 
         outlet = Outlet(commit, lambda _: asyncio.sleep(0))
@@ -121,6 +131,7 @@ class Crowd:
             copies["lag_s"], copies["server_time"] = time - copies["server_time"], time
             copies["flags"] = CLOCKED | BACKLOG * (copies["lag_s"] > 2.5)
             copies["connection"] = connection
+            np.minimum.at(self.first_read, copies["body"].astype(int), time)
             while recorder.is_safe and len(read) > 12:
                 self.owed.update(read.pop(0))
             read.append(copies["body"].tolist())
@@ -152,7 +163,7 @@ def test_with_no_fault_nearly_all_are_recorded_once_and_none_later(every_s, spre
         await asyncio.sleep(25)
         assert crowd.copies().min() == 1
         assert np.max(crowd.recorded_at - crowd.heard["server_time"]) < every_s + 0.1 + 0.4 * spread
-        assert_few(crowd.copies()[3 * PER_S :], 1.02)
+        assert_few(crowd.needless_copies()[3 * PER_S :], 1.02)
 
     simulate(scenario, 0, spread)
 
@@ -230,7 +241,7 @@ def test_a_late_connection_adds_almost_nothing(every_s, assert_few):
         crowd.delays_s[0] = 8.0
         await asyncio.sleep(45)
         assert crowd.copies().min() == 1
-        assert_few(crowd.copies()[3 * PER_S :], 1.02)
+        assert_few(crowd.needless_copies()[3 * PER_S :], 1.02)
 
     simulate(scenario, 0)
 
@@ -246,7 +257,7 @@ def test_a_node_that_was_cut_off_drops_most_of_its_backlog(
 
     async def scenario(world):
         crowd = Crowd(world, 100, every_s)
-        crowd.loss = loss
+        crowd.loss, crowd.delays_s = loss, [0.1, 0.05, 0.0]
         await asyncio.sleep(5)
         world.isolate("a")
         await asyncio.sleep(60)
@@ -256,8 +267,9 @@ def test_a_node_that_was_cut_off_drops_most_of_its_backlog(
         assert len(crowd.owed) > 99 * PER_S
         assert crowd.copies()[[*crowd.owed]].min() == 1
         heard_s, is_its_own = crowd.heard["server_time"] - START, crowd.heard["receiver"] % 3 != 0
-        assert crowd.copies()[is_its_own & (heard_s > 5) & (heard_s < 65)].mean() < most_copies
-        assert_few(crowd.copies(), most_copies)
+        copies = crowd.needless_copies()
+        assert copies[is_its_own & (heard_s > 5) & (heard_s < 65)].mean() < most_copies
+        assert_few(copies, most_copies)
 
     simulate(scenario, 0, spread=True)
 
@@ -353,17 +365,26 @@ def test_a_late_connections_copy_that_the_other_lacks_leaves_time_to_hold_it():
     assert through - arrived < 0.85
 
 
-BARELY_SOONER = pytest.param(
-    0.5, 5, marks=pytest.mark.xfail(reason="receipt-takes-first-time", strict=True)
-)
-
-
-@pytest.mark.parametrize(("later_s", "kept"), [(-20, 0), (0, 0), BARELY_SOONER, (1.1, 5), (20, 5)])
-def test_a_backlog_keeps_the_copies_that_came_well_before_the_recorded_ones(later_s, kept):
+@pytest.mark.parametrize(("later_s", "kept"), [(-20, 0), (0, 0), (0.2, 5), (0.5, 5), (20, 5)])
+def test_a_backlog_keeps_the_copies_that_were_read_before_the_recorded_ones(later_s, kept):
     own, recorded = run_of_five(), run_of_five()
     own["server_time"], recorded["server_time"] = 100, 100 + later_s
 
     assert len(*sieve_with_receipt(recorded).sift_backlog([own])) == kept
+
+
+@pytest.mark.parametrize("every_s", [0.2, 0.6])
+@pytest.mark.parametrize("delays_s", [[0.0, 0.02, 0.06], [0.0, 0.3, 0.1], [0.0, 0.7, 0.0]])
+def test_every_reception_keeps_the_time_of_its_first_read(every_s, delays_s):
+    async def scenario(world):
+        crowd = Crowd(world, 15, every_s)
+        crowd.delays_s = delays_s
+        await asyncio.sleep(20)
+        assert np.max(crowd.first_logged - crowd.first_read) < TICK_S / 2
+        for index in range(3):
+            assert_in_order_and_uptimes_true(crowd, index)
+
+    simulate(scenario, 0)
 
 
 def test_a_cut_off_node_keeps_the_first_times_of_feeds_whose_other_path_is_slow():
@@ -375,11 +396,8 @@ def test_a_cut_off_node_keeps_the_first_times_of_feeds_whose_other_path_is_slow(
         await asyncio.sleep(25)
         world.cuts.clear()
         await asyncio.sleep(30)
-        logged = join([batch.receptions for index in range(3) for batch in crowd.batches(index)])
-        first = np.full(len(crowd.heard), np.inf)
-        np.minimum.at(first, logged["body"].astype(int), logged["server_time"])
-        assert np.max(first - crowd.heard["server_time"]) < 1
-        assert crowd.copies()[crowd.heard["receiver"] % 3 == 1].mean() < 1.2
+        assert np.max(crowd.first_logged - crowd.first_read) < TICK_S / 2
+        assert crowd.needless_copies()[crowd.heard["receiver"] % 3 == 1].mean() < 1.2
 
     simulate(scenario, 0)
 
@@ -401,6 +419,6 @@ def test_receipts_pass_between_this_release_and_one_that_gives_them_no_time(monk
         crowd = Crowd(world, 20, TICK_S)
         crowd.reported_at = None
         await asyncio.sleep(25)
-        assert crowd.copies().min() == 1 and crowd.copies()[3 * PER_S :].mean() < 1.02
+        assert crowd.copies().min() == 1 and crowd.needless_copies()[3 * PER_S :].mean() < 1.02
 
     simulate(scenario, 0)

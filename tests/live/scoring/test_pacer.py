@@ -266,3 +266,18 @@ def test_patience_left_from_an_earlier_turn_does_not_hold_up_a_takeover():
         if through <= 58:
             pacer.follow(through, dict.fromkeys(range(3), Consumed(number, through)))
     assert any(pacer.step(clock, clock) for clock in np.arange(60.1, 60.5, 0.01))
+
+
+@pytest.mark.parametrize(("read_at", "lagging"), [(52.0, 1), (99.0, 0)])
+def test_a_tick_that_takes_the_last_of_a_backlog_is_partial_though_no_other_was(read_at, lagging):
+    """After whole restarts, the scorer has not seen the entry that told of that backlog."""
+    receptions = np.zeros(1, RECEPTION)
+    receptions["server_time"] = read_at
+    entry = encode_entry(
+        Header(100.0, 100.2, 0, 1), empty_batch()._replace(receptions=receptions), 1
+    )
+    pacer = Pacer(100.0, {0: Consumed(7, 100.0)})
+
+    pacer.offer(0, read_slice(8, entry, Shard(0, 0, 1)), 0.0)
+
+    assert pacer.step(100.3, 0.1).lagging == lagging

@@ -1,7 +1,8 @@
 """Tells a queue on the way to this node from a few slow feeders, before verdicts are overdue.
 
 The node is then healthy and has read all that came, so only receivers' counters show it. For those
-with none, our kernel shows it by holding packets until one that was dropped is sent again.
+with none, our kernel shows it by holding packets until one that was dropped is sent again, or
+else their flow collapses.
 """
 
 import math
@@ -18,6 +19,7 @@ from skywatch.live.ingest.connections import DEAD_S, Connection, Sweep
 _LATE = CLOCKED | BACKLOG
 _FEWEST, _SHARE = 3, 0.25  # of the receivers just heard. TCP shares a narrow link very unevenly.
 _HOLE_S = 1.0  # a path that only loses a packet now and then has resent it by then
+_NOBODY = np.zeros(0, np.intp)
 _SENDER = operator.attrgetter("sender")
 
 
@@ -29,8 +31,13 @@ class Congestion:
         self._since = math.inf
         self._holes: dict[Connection, float] = {}  # since when each has had one
 
-    def note(self, receptions: Array, now: float, sweep: Sweep | None = None) -> None:
-        """Call it with each tick's. `now` is a clock that never steps."""
+    def note(
+        self, receptions: Array, now: float, sweep: Sweep | None = None, thinned: Array = _NOBODY
+    ) -> None:
+        """Call it with each tick's. `now` is a clock that never steps.
+
+        The `thinned` receivers are sending far less than usual.
+        """
         receivers = receptions["receiver"].astype(np.intp)
         if (more := int(receivers.max(initial=-1)) + 1 - len(self._heard)) > 0:
             self._flags = np.pad(self._flags, (0, more))
@@ -38,6 +45,8 @@ class Congestion:
         self._flags[receivers], self._heard[receivers] = receptions["flags"], now
         is_heard, is_held_up = self._heard > now - LIVE_S, np.zeros(len(self._heard), bool)
         is_held_up[self._held_up(sweep, now) if sweep else []] = True
+        thinned = thinned[thinned < len(self._heard)]
+        is_held_up[thinned[self._flags[thinned] & CLOCKED == 0]] = True
         late = np.count_nonzero(is_held_up | (is_heard & (self._flags & _LATE == _LATE)))
         is_congested = late >= _FEWEST and late > _SHARE * np.count_nonzero(is_heard | is_held_up)
         self._since = min(self._since, now - LIVE_S) if is_congested else math.inf

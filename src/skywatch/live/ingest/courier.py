@@ -94,7 +94,7 @@ class Courier:
         """Call it only once these receptions are committed."""
         if not (shared := self._others != _NOBODY).any():
             return
-        receipts = receipts_for(recorded, shared)
+        receipts = receipts_for(self._sieve.without_twins(recorded), shared)
         nodes = self._others[receipts["receiver"]]
         leads = (nodes > self._ingest) == (receipts["receiver"] % 2 == 1)
         receipts["rank"] = np.where(leads, FIRST, SECOND) if self._sieve.is_well else UNWELL

@@ -52,6 +52,7 @@ class Cutter:
         self.intake, self.feeds = Intake(), Feeds(ingest)
         self.strangers: defaultdict[str, Counter[int]] = defaultdict(Counter)  # frames, by hub
         self.dropped: list[Connection] = []  # the last cut's that broke their protocol or a limit
+        self.frames_by_feed: Array = np.zeros(0, np.int64)  # how many the last cut had, of any kind
         self.doubted = Doubted()
         self.quarantines = Quarantines(self.intake, self.feeds)
         self.introductions = Introductions(self.intake, self.feeds)
@@ -88,6 +89,7 @@ class Cutter:
         for stale in (each for each in changed if each.is_stale):
             self._unsure += stale.feeds.values()
             stale.is_stale = sweep.behind
+        self.frames_by_feed = np.bincount(frames["receiver"], minlength=len(self.feeds.table))
         self.quarantines.spread(self._time)
         self.intake.set_probation(np.isin(self.feeds.table["receiver"], self.on_probation))
         batch = self.intake.take_parts(chain([frames], self._parse_reads(sweep)), self._time)
@@ -139,6 +141,8 @@ class Cutter:
                 sweep.plain[index].unread = rest
             FRAMES.inc(len(frames))
             yield frames
+        counts = self._parser.frames_by_read
+        self.frames_by_feed[feeds[counts > 0]] += counts[counts > 0]
 
     def _parse_pieces(self, pieces: list[Piece]) -> Array:
         """The FRAMEs, each with its feed as `receiver`. Unfinished ones are left for next time."""

@@ -56,7 +56,6 @@ class Door:
         proxy_protocol: bool = False,
         tls: Callable[[], ssl.SSLContext] | None = None,
     ) -> None:
-        self.paused = False  # new connections wait in the kernel's queue
         self._greeter, self._admit = greeter, admit
         self._make_tls = tls  # called at each opening, so that a renewed certificate is used
         self._log = log
@@ -79,7 +78,7 @@ class Door:
         try:
             while await knocked.wait():
                 knocked.clear()
-                if self.paused or not self._accept_waiting(listener, MOST_HANDSHAKES // 8):
+                if not self._accept_waiting(listener, MOST_HANDSHAKES // 8):
                     loop.remove_reader(listener.fileno())
                     await asyncio.sleep(0.1)
                     loop.add_reader(listener.fileno(), knocked.set)

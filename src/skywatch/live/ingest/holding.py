@@ -1,13 +1,12 @@
 """Parcels that the log is slow to take, on this node's disk, so that a crash does not lose them.
 
-Unless storage is in trouble, the folder has only a file that keeps room for them, since the trouble
-may be a full disk. An old copy of it is harmless: the log's last entry says which parcels it lacks.
+Unless storage is in trouble, the folder has only the reserve, which takes them if the trouble is
+a full disk. An old copy of it is harmless: the log's last entry says which parcels it lacks.
 Each is in two files while there is room, so one damaged file loses nothing.
 """
 
 import contextlib
 import errno
-import os
 import shutil
 import time
 from itertools import chain
@@ -18,16 +17,16 @@ import numpy as np
 import structlog
 import zstandard
 
+from skywatch.base import edition
 from skywatch.base.errors import FormatError
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
 from skywatch.core.intake.records import RECEPTION, Batch
 from skywatch.formats.receptions import Header, decode_batch, encode_entry
+from skywatch.live.ingest.reserve import RESERVE_BYTES, Reserve
 
 FORMAT: Final = "held/2"
-RESERVE_BYTES: Final = 32 << 20
-"""For the few seconds that a node reads before its feeders have left, were it to have them all."""
 LASTING_S: Final = 30.0
 """A disk that fails to give a file for this long will never give it."""
 
@@ -53,28 +52,28 @@ class Holding:
     """Every method blocks on the disk."""
 
     def __init__(self, folder: Path) -> None:
-        self._folder, self._reserve = folder, folder / "reserve"
+        self._folder, self._reserve = folder, Reserve(folder / "reserve")
         self._failing: dict[Path, tuple[float, float]] = {}  # when last, and for how long
 
     def reserve(self) -> bool:
         """Set room aside. False if the disk has too little to spare."""
-        try:
+        with contextlib.suppress(OSError):
             self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
             if self.free_bytes() > 2 * RESERVE_BYTES:
-                with self._reserve.open("ab") as file:
-                    os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
-                if self._reserve.stat().st_blocks * 512 < RESERVE_BYTES:  # as on ZFS
-                    self._reserve.write_bytes(os.urandom(RESERVE_BYTES))
+                self._reserve.allocate()
                 return True
-        except OSError:
-            with contextlib.suppress(OSError):
-                self._reserve.unlink()  # so that the next try has a sound file
         return False
 
     def free_bytes(self) -> int:
         """0 if it cannot tell."""
         with contextlib.suppress(OSError):
             return shutil.disk_usage(self._folder).free
+        return 0
+
+    def room(self) -> int:
+        """Returns how many more bytes of parcels the disk would take, were it sound."""
+        with contextlib.suppress(OSError):
+            return self.free_bytes() + self._reserve.room()
         return 0
 
     def hold(self, number: int, batch: Batch) -> None:
@@ -87,7 +86,11 @@ class Holding:
                 write_private(path, data)
                 break
             except OSError as error:
-                if error.errno not in _NO_ROOM or not self._make_room(len(data) + _SLACK_BYTES):
+                if error.errno not in _NO_ROOM:
+                    raise
+                if self._put_in_reserve(number, data):
+                    return
+                if not self._make_room(len(data) + _SLACK_BYTES):
                     raise
         with contextlib.suppress(OSError):
             if self.free_bytes() > 2 * RESERVE_BYTES:
@@ -97,6 +100,9 @@ class Holding:
     def read(self, number: int) -> Batch | None:
         """None if both files are damaged or gone. Raises OSError if one may yet be read."""
         passing: OSError | None = None
+        with contextlib.suppress(zstandard.ZstdError, FormatError):
+            if data := self._reserve.get(number):
+                return decode_batch(_opened(data, FORMAT, bytes))
         for path in self._paths(number):
             try:
                 if (entry := self._load(path, FORMAT, bytes)) is not None:
@@ -113,9 +119,11 @@ class Holding:
             paths = [path for path in self._folder.iterdir() if path.suffix in _SUFFIXES]
         except FileNotFoundError:
             return []
-        return sorted({int(path.stem) for path in paths if path.stem.isdecimal()})
+        in_files = {int(path.stem) for path in paths if path.stem.isdecimal()}
+        return sorted(in_files.union(self._in_reserve()))
 
     def release(self, numbers: list[int]) -> None:
+        self._reserve.release(numbers)
         for path in chain.from_iterable(map(self._paths, numbers)):
             with contextlib.suppress(OSError):
                 path.unlink()
@@ -135,10 +143,26 @@ class Holding:
     def _paths(self, number: int) -> list[Path]:
         return [self._folder / f"{number}{suffix}" for suffix in _SUFFIXES]
 
+    def _in_reserve(self) -> list[int]:
+        """A reserve that cannot be read is given up like any other file, after a while."""
+        while True:
+            try:
+                return self._reserve.find_parcels()
+            except OSError as error:
+                if not self._may_pass(path := self._folder / "reserve", error):
+                    _set_aside(path, error)
+                    return []
+            time.sleep(0.2)
+
+    def _put_in_reserve(self, number: int, data: bytes) -> bool:
+        """A file system that copies on writing may refuse this too."""
+        with contextlib.suppress(OSError):
+            return edition.in_force >= 3 and self._reserve.put(number, data)
+        return False
+
     def _make_room(self, size: int) -> bool:
         """From the reserve, and then from spares. A little at a time, or others would take it."""
-        if left := self._reserve.stat().st_size if self._reserve.exists() else 0:
-            os.truncate(self._reserve, max(left - size, 0))
+        if self._reserve.give_up(size):
             return True
         for spare in self._folder.glob("*.spare"):
             if spare.with_suffix(".parcel").exists():
@@ -149,20 +173,15 @@ class Holding:
     def _load(self, path: Path, form: str, kind: type[_T]) -> _T | None:
         """None if the file is damaged or gone. A damaged one is renamed, and not read again."""
         try:
-            stream = zstandard.ZstdDecompressor().decompressobj()  # it believes no stated length
-            data = stream.decompress(path.read_bytes())
+            data = path.read_bytes()
             self._failing.pop(path, None)
-            if not stream.eof:
-                raise FormatError("it ends before its checksum")
-            return unpack(form, data, kind)
+            return _opened(data, form, kind)
         except FileNotFoundError:
             return None
         except (OSError, zstandard.ZstdError, FormatError) as error:
             if isinstance(error, OSError) and self._may_pass(path, error):
                 raise
-            _log.error("held receptions are damaged", file=path.name, error=str(error))
-            with contextlib.suppress(OSError):
-                path.replace(path.with_suffix(".damaged"))
+            _set_aside(path, error)
             return None
 
     def _load_waiting(self, path: Path, form: str, kind: type[_T]) -> _T | None:
@@ -179,3 +198,17 @@ class Holding:
         failed_s += min(now - before, _LONGEST_TRY_S)
         self._failing[path] = now, failed_s
         return failed_s < LASTING_S
+
+
+def _opened(data: bytes, form: str, kind: type[_T]) -> _T:
+    stream = zstandard.ZstdDecompressor().decompressobj()  # it believes no stated length
+    content = stream.decompress(data)
+    if not stream.eof:
+        raise FormatError("it ends before its checksum")
+    return unpack(form, content, kind)
+
+
+def _set_aside(path: Path, error: Exception) -> None:
+    _log.error("held receptions are damaged", file=path.name, error=str(error))
+    with contextlib.suppress(OSError):
+        path.replace(path.with_suffix(".damaged"))

@@ -22,7 +22,7 @@ from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, FRAME, RECEPTION, Batch, empty_batch
+from skywatch.core.intake.records import BACKLOG, FRAME, RECEPTION, Batch
 from skywatch.formats.receptions import (
     Header,
     decode_batch,
@@ -37,6 +37,7 @@ from skywatch.live.ingest.congestion import Congestion
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.courier import Courier
 from skywatch.live.ingest.cutter import Cutter
+from skywatch.live.ingest.flows import Flows
 from skywatch.live.ingest.gossip import Gossip, Health
 from skywatch.live.ingest.headroom import Headroom, subscribe_to_headway
 from skywatch.live.ingest.holding import Holding
@@ -142,7 +143,8 @@ class _Ingest:
         doubted.now = node.now()
         self._ports = Ports(node, self._feeders, self._learn_who_may_feed, doubted, self._jobs)
         self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
-        self._congestion, self._spools = Congestion(), Spools()
+        self._congestion, self._flows = Congestion(), Flows()
+        self._spools = Spools(node.data_dir, uptime())
         self._overstays = Overstays(node.registry, self._cutter.feeds.hubs, node.data_dir)
         self._overstays.inherit(self._recorder.oldest, node.now())
         self._asks_left = _REGISTRY_ASKS  # before it commits what it read with no majority
@@ -150,6 +152,7 @@ class _Ingest:
         self._stopping = self._catching_up = self._cut_off = False
         self._is_isolated = False  # it is cut off, and not just with its whole data centre
         self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
+        self._full_ticks = 0  # since it ran out of room
         self._woke = 0  # the tick of its last start or thaw
         self._joined = 0  # and the last at which its data centre reached no majority
         self._passed_from = -_STEADY_TICKS  # its last stall was passed, if others kept up since
@@ -172,7 +175,7 @@ class _Ingest:
                 self._drain_if_removed(),
                 self._notice_cuts(),
                 self._doubt_registry_while_cut_off(),
-                self._save_doubted(),
+                self._save_for_next_run(),
                 self._forget_settled(),
                 answer_enquiries(self._node, self._feeders, self._cutter),
             ):
@@ -239,12 +242,12 @@ class _Ingest:
             return "cannot record: it is cut off from the other machines"
         if behind > (STALLED_TICKS if self._node.store.bus.connected else SLOW_TICKS):
             return "cannot record: no majority of storage nodes takes its writes in time"
-        if self._recorder.is_full:
-            return "cannot record as fast as feeders send"
         backlog = self._recorder.backlog
         return f"{backlog:,} older receptions are still to be recorded" if backlog else None
 
     def _feeders_problem(self) -> str | None:
+        if self._full_ticks:
+            return "refusing feeders: its disk has no room for what its log has not taken"
         if not self._ports.are_open:
             return "its machine is being removed" if self._is_leaving else "refusing feeders"
         alone = len({each.machine for each in self._node.newest_layout.with_role(Role.INGEST)}) == 1
@@ -273,9 +276,7 @@ class _Ingest:
                 await self._courier.catch_up()
             began, swept_at = now(), uptime()
             through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
-            resting, is_full = self._resting(through), self._recorder.is_full
-            sweep = self._feeders.sweep(resting) if self._stopping or not is_full else None
-            self._ports.pause(sweep is None)
+            sweep = self._feeders.sweep(resting := self._resting(through))
             ended = now()
             self._record(sweep, ended, through, awaited=awaited)
             if resting is None:
@@ -323,19 +324,21 @@ class _Ingest:
             if self._node.store.bus.connected and not doubted.registry_is_current:
                 await self._learn_who_may_feed()
 
-    async def _save_doubted(self) -> None:
+    async def _save_for_next_run(self) -> None:
         while True:
             await self._tick()
             await self._cutter.doubted.save(self._node.data_dir)
             if not self._cutter.doubted.registry_is_current:
                 await self._overstays.save()
+            if not self._stopping:
+                await self._spools.save(self._feeders.roll.spooling)
 
     async def _forget_settled(self) -> None:
         """The disk keeps what was doubted until the parcels that it went into are recorded."""
         doubted, recorder = self._cutter.doubted, self._recorder
 
         def is_settled() -> bool:
-            return doubted.registry_is_current and not (self._ports.has_doubts or recorder.is_full)
+            return doubted.registry_is_current and not self._ports.has_doubts
 
         while True:
             files = doubted.files if is_settled() else []
@@ -360,18 +363,16 @@ class _Ingest:
                 "so what only a plain Beast connection had sent in them is lost"
             )
 
-    def _record(self, sweep: Sweep | None, now: float, through: float, *, awaited: bool) -> None:
-        """With no sweep the sockets hold what comes, and it is later read as after a freeze."""
+    def _record(self, sweep: Sweep, now: float, through: float, *, awaited: bool) -> None:
         layout = self._node.newest_layout
         self._recorder.shards = layout.shards
         self._recorder.every_s = layout.tick_s  # all logs must change together
         self._recorder.pace = self._headroom.pace(layout.shards, through - layout.tick_s)
-        if sweep is None:
-            batch = self._sieve.sift(empty_batch(), through, layout.tick_s, None)
-            self._recorder.add(batch, through, more_to_come=True)
-            return
         batch = self._cutter.cut(sweep, now)
-        self._congestion.note(batch.receptions, uptime(), sweep)
+        thinned = self._flows.collapsed(self._cutter.frames_by_feed, uptime())
+        self._congestion.note(
+            batch.receptions, uptime(), sweep, self._cutter.feeds.receivers[thinned]
+        )
         self._resends.note_congestion(uptime(), self._congestion.lasted_s)
         awaited |= self._congestion.lasted_s > 0 or self._cutter.is_thawing
         self._gossip.note(batch, more_to_come=awaited)
@@ -416,7 +417,8 @@ class _Ingest:
     def _open_or_close(self) -> None:
         """Having closed, it stays so until it has kept up for a while, unless it is needed."""
         others_keep_up = self._gossip.peers.most_keep_up
-        if self._should_refuse(others_keep_up):
+        self._note_room()
+        if self._full_ticks or self._should_refuse(others_keep_up):
             if self._ports.are_open:
                 self._node.log.error("refusing feeders", reason=self._problem())
                 self._rested = self._ticks + RESTING_TICKS
@@ -432,10 +434,18 @@ class _Ingest:
         elif self._is_prompt or not others_keep_up:
             self._ports.take_relays()
 
+    def _note_room(self) -> None:
+        """A full node's sockets would take frames that a crash loses, so no feeder may stay."""
+        recorder = self._recorder
+        is_resting = 0 < self._full_ticks < RESTING_TICKS and not recorder.is_empty
+        self._full_ticks = self._full_ticks + 1 if recorder.is_full or is_resting else 0
+        if self._full_ticks > (1 if recorder.disk_refuses else STOP_TICKS):
+            self._feeders.close(self._feeders)
+
     def _to_send_on(self) -> list[Connection]:
         """Plain Beast drops what it hears while it dials, and may know no other address. So it
-        goes only if a node that is well has its other connection, or if it is no longer read."""
-        if self._recorder.is_full:
+        goes only if a node that is well has its other connection, or if this one is full."""
+        if self._full_ticks:
             return list(self._feeders)
         spare = [] if self._cut_off else self._gossip.covered(self._node.now())
         return [*(each for each in self._feeders if each.relay), *spare]

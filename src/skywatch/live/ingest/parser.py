@@ -33,6 +33,7 @@ class Parser:
     def __init__(self) -> None:
         self._room: Array = np.zeros(0, FRAME)
         self._count = 0
+        self.frames_by_read: Array = np.zeros(0, np.int64)  # of the last `parse_reads`
 
     @property
     def frames(self) -> Array:
@@ -59,6 +60,7 @@ class Parser:
             self._count = _parse_chunks(reads.data, some, self._room)
             cut = (first + np.flatnonzero(some["used"] < some["length"])).tolist()
             yield self.frames, [(index, reads.of(index)[chunks["used"][index] :]) for index in cut]
+        self.frames_by_read = chunks["end_frame"] - chunks["first_frame"]
 
     def parse_pieces(self, pieces: list[Piece]) -> Iterator[tuple[Connection, bytes, int, Array]]:
         """Yields each stream with its unfinished frame, its last receiver id, and its frames."""

@@ -61,12 +61,6 @@ class Ports:
         for port in filter(self._is_served, self._serving):
             self._serving[port].cancel()
 
-    def pause(self, paused: bool) -> None:
-        """While nothing is read. Feeders then hang up and dial again without end, and each new
-        connection would put an old one's bytes into memory."""
-        for door in self._doors.values():
-            door.paused = paused
-
     def refuse_relays(self) -> None:
         """They keep what they hear until another node has recorded it, so leaving is free."""
         if self._is_served("relay"):

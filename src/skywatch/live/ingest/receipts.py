@@ -1,8 +1,8 @@
 """Proof that another node has recorded a run of a receiver's stream.
 
-A receiver's connections all carry one stream. A *receipt* names some consecutive receptions by the
+A receiver's connections all carry one stream. A *receipt* names the receptions of one read by the
 key of the first, their number, and the sum of their keys. It is made only after their commit, so
-whoever finds the same run in its own connection may drop it, unless its own came well before.
+whoever finds the same run in its own connection may drop it, but for copies that it read sooner.
 See journal/second-copies.md.
 """
 
@@ -36,12 +36,12 @@ UNDATED_RECEIPT = np.dtype(
     align=True,
 )
 RECEIPT = np.dtype([*UNDATED_RECEIPT.descr, ("time", "f8")], align=True)
-"""With its run's mean server time, or 0 from an older node."""
+"""With its run's server time, or 0 from an older node."""
 
 _KEY_BITS: Final = (1 << 62) - 1  # the compiler assumes that no sum overflows
 _LONGEST_RUN: Final = 4096
-_BREAK_S: Final = 1.0  # an entry's old receptions and its live ones are no run
-_SOONER_S: Final = 1.0  # a run that came so much sooner here is kept, for its first server times
+_BREAK_S: Final = 1.0
+_SOONER_S: Final = 0.1  # half a tick: nodes read at the same ticks, so this tells an earlier read
 _SMALLEST_TABLE: Final = 1 << 12
 
 
@@ -50,6 +50,7 @@ class Matches(NamedTuple):
 
     ranks: Array  # of the receipt that covers it, or 0
     begun: Array  # it is in the first part of a receipt's run, and the rest has yet to come
+    sooner: Array  # it was read before the recorded copy, and so has the reception's first time
 
 
 def receipts_for(receptions: Array, wanted: Array) -> Array:
@@ -87,7 +88,7 @@ class Receipts:
 
     def match(self, receptions: Array) -> Matches:
         """Each receipt is used once."""
-        matches = Matches(np.zeros(len(receptions), np.uint8), np.zeros(len(receptions), bool))
+        matches = Matches(*(np.zeros(len(receptions), kind) for kind in (np.uint8, bool, bool)))
         _match(receptions, self._table, *matches)
         return matches
 
@@ -123,19 +124,18 @@ def _make(receptions: Array, wanted: Array, latest: Array, receipts: Array) -> i
         goes_on = before >= 0 and _follows(receptions[before], copy)
         if not goes_on or receipts[place].count == _LONGEST_RUN:
             place, new, count = count, receipts[count], count + 1
-            new.key, new.receiver = key, copy.receiver
-            new.sum = new.count = new.rank = new.age = new.time = 0
+            new.key, new.receiver, new.time = key, copy.receiver, copy.server_time
+            new.sum = new.count = new.rank = new.age = 0
         receipt = receipts[place]
         receipt.sum = (receipt.sum + key) & _KEY_BITS
         receipt.count += 1
-        receipt.time += (copy.server_time - receipt.time) / receipt.count
         receipt.rank |= copy.flags
         latest[copy.receiver, 0], latest[copy.receiver, 1] = row, place
     return count
 
 
 @kernel
-def _match(receptions: Array, table: Array, ranks: Array, begun: Array) -> None:
+def _match(receptions: Array, table: Array, ranks: Array, begun: Array, sooner: Array) -> None:
     row = end = 0
     while row < len(receptions):
         if row == end:
@@ -145,8 +145,9 @@ def _match(receptions: Array, table: Array, ranks: Array, begun: Array) -> None:
         if after > end:
             begun[row:end], row = True, end
         elif after > row and _sum_of(receptions[row:after]) == receipt.sum:
-            if _mean_time(receptions[row:after]) > receipt.time - _SOONER_S:
-                ranks[row:after] = receipt.rank
+            for each in range(row, after):
+                ranks[each] = receipt.rank
+                sooner[each] = receptions[each].server_time < receipt.time - _SOONER_S
             receipt.count, row = 0, after
         else:
             row += 1
@@ -159,8 +160,10 @@ def _share_connection(one: Record, other: Record) -> bool:
 
 @inner
 def _follows(before: Record, copy: Record) -> bool:
-    apart_s = copy.server_time - copy.lag_s - (before.server_time - before.lag_s)
-    return _share_connection(before, copy) and abs(apart_s) < _BREAK_S
+    """The backlog of a read and its live receptions may be in one entry, and are no run."""
+    apart_s = abs(copy.lag_s - before.lag_s)
+    is_same_read = copy.server_time == before.server_time
+    return _share_connection(before, copy) and is_same_read and apart_s < _BREAK_S
 
 
 @inner
@@ -169,14 +172,6 @@ def _sum_of(run: Array) -> int:
     for copy in run:
         total = (total + _key_of(copy)) & _KEY_BITS
     return total
-
-
-@inner
-def _mean_time(run: Array) -> float:
-    total = 0.0
-    for copy in run:
-        total += copy.server_time
-    return total / len(run)
 
 
 @inner

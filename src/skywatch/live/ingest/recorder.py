@@ -44,8 +44,13 @@ URGENT_S: Final = 0.5
 """What has waited longer in the sieve is held at once, since a crash may cost only a second."""
 KEPT_IN_MEMORY: Final = 1_000_000
 """Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
-MOST_IN_MEMORY: Final = 2_000_000
-"""Receptions (96 MB) that are not held. It is reached only if the disk refuses them too."""
+PARTING_BYTES: Final = 8 << 20
+"""A node with less room is full. This is for what its feeders send until they have left."""
+EXPOSED_TICKS: Final = 5
+"""A crash may cost a feeder only its last second. So if the disk refuses a parcel that the log has
+not taken by then, the node is full."""
+HUNG_TICKS: Final = 25
+"""So it is if the log and the disk are both this far behind, though neither has refused."""
 MOST_WAITING: Final = 80_000_000
 """Receptions (2 GB of disk). More may wait while they take less of it than is left for storage."""
 HELD_BYTES: Final = 26
@@ -72,6 +77,7 @@ class _Parcel:
     held: bool = False
     sifted: bool = False
     urgent: bool = False
+    tick: int = 0  # at which it was added; these stand still in a freeze
 
     @classmethod
     def of(cls, time: float, batch: Batch, *, backlog: bool) -> Self:
@@ -123,7 +129,8 @@ class Recorder:
         self._outlet, self._last, self._holding = outlet, last, holding
         self._more_to_come, self.every_s = False, every_s
         self._is_stuck = False  # its clock is behind its log, so nothing seems to age
-        self._holds_all, self._free_bytes = False, 0
+        self._holds_all = self.disk_refuses = False
+        self._ticks, self._disk_room = 0, PARTING_BYTES  # as last seen while any parcel was held
         self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
         self._next, named = next_parcel(last), unrecorded_parcels(last)
         holding.convert_first_format(last.through, max([self._next - 1, *holding.numbers()]) + 1)
@@ -168,8 +175,9 @@ class Recorder:
         self.through, self._more_to_come = max(through, self.through), more_to_come
         for part, backlog in _parcels_of(batch):
             parcel = self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
-            parcel.urgent = self.sieve.waited_s > URGENT_S
+            parcel.urgent, parcel.tick = self.sieve.waited_s > URGENT_S, self._ticks
             self._next += 1
+        self._ticks += 1
         if self._is_stuck or not self.every_s or self._period_of(through) > self._period_of(before):
             self._ticked.set()
         if self.ticks_behind or self._ticked.is_set():
@@ -225,10 +233,18 @@ class Recorder:
 
     @property
     def is_full(self) -> bool:
+        """Whether more receptions might be kept neither by the log nor by the disk."""
         parcels = self._waiting.values()
-        in_memory = sum(parcel.count for parcel in parcels if not parcel.held)
-        most = max(MOST_WAITING, self._free_bytes // HELD_BYTES)
-        return in_memory > MOST_IN_MEMORY or sum(parcel.count for parcel in parcels) > most
+        waited = self._ticks - min((each.tick for each in parcels), default=self._ticks)
+        unheld = (each.tick for each in parcels if not each.held)
+        exposed = self._ticks - min(unheld, default=self._ticks)
+        most = max(MOST_WAITING, self._disk_room // HELD_BYTES)
+        return (
+            (self.disk_refuses and exposed > EXPOSED_TICKS)
+            or min(exposed, self.ticks_behind) > HUNG_TICKS
+            or (self._disk_room < PARTING_BYTES and waited > EXPOSED_TICKS)
+            or sum(parcel.count for parcel in parcels) > most
+        )
 
     async def commit_each_tick(self) -> None:
         while await self._ticked.wait():
@@ -248,22 +264,23 @@ class Recorder:
             await self._sift()
 
     async def hold_while_slow(self) -> None:
-        reserved = refused = False
+        reserved = False
         while await self._to_hold.wait():
             self._to_hold.clear()
             try:
                 reserved &= not await self._hold()
-                refused = False
+                self.disk_refuses = False
             except OSError as error:
-                if not refused:
+                if not self.disk_refuses:
                     _log.error("cannot hold unrecorded receptions on disk", error=str(error))
-                reserved, refused = False, True
+                reserved, self.disk_refuses = False, True
             if recorded := [number for number in self._on_disk if number not in self._waiting]:
                 self._on_disk = [number for number in self._on_disk if number in self._waiting]
                 await asyncio.to_thread(self._holding.release, recorded)
-            if self._on_disk:
-                self._free_bytes = await asyncio.to_thread(self._holding.free_bytes)
-            if not (reserved or refused or self._on_disk):
+            self._disk_room = (
+                await asyncio.to_thread(self._holding.room) if self._on_disk else PARTING_BYTES
+            )
+            if not (reserved or self.disk_refuses or self._on_disk):
                 reserved = await asyncio.to_thread(self._holding.reserve)
 
     def hold_all(self) -> None:

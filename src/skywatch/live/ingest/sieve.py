@@ -2,6 +2,7 @@
 
 Without a receipt a copy is always recorded, so a fault can only leave both. The node that ranks
 lower for a receiver gives receipts a moment to come, for as long as they keep coming in time.
+A copy that was read before the recorded one is recorded too, since it has the first time.
 A node that is well leaves no live copy to one that is not, whose log the shards may put off.
 It uses no socket and no clock.
 """
@@ -38,11 +39,12 @@ _RECEIVER = np.dtype(
     [
         ("watched_until", "i8"),  # in ticks, which stand still in a freeze
         ("dropped", "f8"),  # the latest server time of any copy that was
+        ("twinned", "f8"),  # and of any that waited, and was kept only for being the sooner
         ("awaited", "?"),  # its receipts come in time, from a node of higher rank
     ],
     align=True,
 )
-_UNKNOWN = np.array([(0, -np.inf, False)], _RECEIVER)
+_UNKNOWN = np.array([(0, -np.inf, -np.inf, False)], _RECEIVER)
 
 
 class Sieve:
@@ -108,8 +110,15 @@ class Sieve:
         self._make_room(uptimes)
         return np.asarray(self._receivers["dropped"][uptimes["receiver"]])
 
+    def without_twins(self, recorded: Array) -> Array:
+        """Leaves out those that another node has recorded too, since it could use no receipt."""
+        self._make_room(recorded)
+        twinned = self._receivers["twinned"][recorded["receiver"]]
+        return recorded.compress(recorded["server_time"] != twinned)
+
     def _are_needed(self, copies: Array) -> Array:
-        dropped = self._receipts.match(copies).ranks > 0
+        ranks, _, sooner = self._receipts.match(copies)
+        dropped = (ranks > 0) & ~sooner
         self._make_room(copies)
         DROPPED.inc(_note_dropped(copies, dropped, self._receivers))
         return ~dropped
@@ -121,13 +130,13 @@ class Sieve:
             copies.take(order),
             np.append(self._waiting, np.ones(len(new), bool))[order],
         )
-        (ranks, begun), waits = self._receipts.match(copies), waited.copy()
-        sooner_here = (ranks == UNWELL) & self.is_well
-        patient[copies["receiver"][sooner_here]] = False
-        needed = (ranks == 0) | sooner_here
+        matches, waits = self._receipts.match(copies), waited.copy()
+        better_here = ((ranks := matches.ranks) == UNWELL) & self.is_well
+        patient[copies["receiver"][better_here]] = False
+        needed = (ranks == 0) | better_here | matches.sooner
         DROPPED.inc(_note_dropped(copies, waited & ~needed, self._receivers))
         rank = SECOND if self.is_well else UNWELL
-        _choose(copies, Matches(ranks, begun), self._receivers, patient, rank, overdue, waits)
+        _choose(copies, matches, self._receivers, patient, rank, overdue, waits)
         kept = (ranks == 0) & (waits | (copies["server_time"] - copies["lag_s"] > overdue))
         self._recent, self._waiting = copies.compress(kept), waits[kept]
         return copies.compress(waited & needed & ~waits)
@@ -167,6 +176,9 @@ def _choose(
             in_time = copies[row].server_time - copies[row].lag_s > overdue
             if matches.ranks[row]:
                 receiver.awaited = in_time and matches.ranks[row] > rank
+                if matches.sooner[row] and waits[row]:
+                    receiver.twinned = copies[row].server_time
+                    waits[start : row + 1] = False
             elif waits[row] and not (in_time or _is_promised(copies, matches, row, overdue)):
                 receiver.awaited = False
                 break

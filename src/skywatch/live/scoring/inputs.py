@@ -102,7 +102,8 @@ def read_slice(number: int, payload: bytes, shard: Shard) -> Slice:
     batch = decode_batch(payload, shard.index, shard.count)
     # An entry may hold a backlog's old receptions beside its live ones. The live ones set its time.
     first = float(batch.receptions["server_time"].min(initial=header.through))
-    piece = Slice(number, max(first, header.since + 1e-6), header.through, batch, header.backlog)
+    begins = max(first, header.since + 1e-6)
+    piece = Slice(number, begins, header.through, batch, header.backlog, oldest=first)
     if not header.backlog:
         return piece
     is_live = batch.receptions["server_time"] > header.through - BEHIND_S

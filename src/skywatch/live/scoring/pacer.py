@@ -58,13 +58,14 @@ class Slice(NamedTuple):
     backlog: bool = False  # its node still holds older input
     arrived_s: float = 0.0  # the uptime at which the pacer was given it
     mostly_live: bool = False  # so putting it off would make more verdicts late than it spared
+    oldest: float = math.inf  # when the first of its receptions was read
 
 
 class TickInput(NamedTuple):
     now: float
     consumed: dict[int, Consumed]
     slices: list[Slice]  # by ingest node, then by number
-    lagging: int  # how many failure domains have logs that are far behind, or tell of a backlog
+    lagging: int  # how many failure domains have logs that are far behind, or have a backlog
 
 
 @dataclass
@@ -73,6 +74,7 @@ class _Log:
     backlog: bool = False  # as the last entry taken said
     waiting: deque[Slice] = field(default_factory=deque)
     reached: float = 0.0
+    oldest: float = math.inf  # of the receptions that a draft has taken
     idle: bool = False  # its node last said that it had nothing to record
     patience_s: float = 0.0  # it is not passed over while it has any
     stalled_at: float = -math.inf  # the uptime at which its node last said that it was
@@ -224,9 +226,15 @@ class Pacer:
                         break
                     budget, self._backlog_at = budget - len(entry.batch.receptions), uptime_s
                 slices.append(log.take())
+                log.oldest = min(log.oldest, entry.oldest)
         consumed = {ingest: log.consumed for ingest, log in drafts.items()}
         expected = min(now, clock - BEHIND_S)  # by the clock, as the shard's own lag adds to it
-        behind = (i for i, log in drafts.items() if log.backlog or log.is_behind(expected))
+        overdue = now - STRIDE_S - BEHIND_S  # a restarted node may give all that it held at once
+        behind = (
+            ingest
+            for ingest, log in drafts.items()
+            if log.backlog or log.is_behind(expected) or log.oldest < overdue
+        )
         return TickInput(now, consumed, slices, len({self.domains.get(i, i) for i in behind}))
 
     def _count_patience(self, clock: float, uptime_s: float) -> None:
