@@ -182,8 +182,10 @@ async def test_a_dead_machine_is_replaced_and_its_backlog_is_recorded_when_it_re
             other.signal(signal.SIGCONT, *storage)
             dying.stop(signal.SIGKILL)
 
-        def held_rows():
-            other.run("export", "receptions", "--out", out := tmp_path / f"{time.time()}.parquet")
+        def held_rows(*options, exits_with=0):
+            out = tmp_path / f"{time.time()}.parquet"
+            done = other.run("export", "receptions", "--out", out, *options, check=False)
+            assert (done.returncode, "lost machines: m1" in done.stderr) == (exits_with, exits_with)
             return pq.read_table(out)["receiver"].to_pylist().count("held")
 
         def disturb():
@@ -191,7 +193,7 @@ async def test_a_dead_machine_is_replaced_and_its_backlog_is_recorded_when_it_re
             status = other.wait_ready()
             assert {node["machine"] for node in status["nodes"]} == {"m2", "m3", "m4"}
             assert "m1 stayed dead" in " ".join(status["alarms"])
-            assert held_rows() == 0
+            assert held_rows(exits_with=1) == held_rows("--without-lost") == 0
             fleet.serve("m1")
             wait_until(lambda: other.nodes(machine="m1"), 120)
             assert "stayed dead" not in " ".join(other.wait_ready()["alarms"])

@@ -7,16 +7,17 @@ from pathlib import Path
 from typing import NamedTuple
 
 import click
+import numpy as np
 import pyarrow as pa
 
-from skywatch.base.errors import InputError
+from skywatch.base.errors import InputError, SkywatchError
 from skywatch.cli._bulk import bulk_work
 from skywatch.cli._cluster import config_option
 from skywatch.cli._paths import FILE
 from skywatch.cli._progress import progress_bar
 from skywatch.cli._selecting import Wanted, selecting
 from skywatch.cluster.access import majority_answers
-from skywatch.cluster.config import Config, Layout
+from skywatch.cluster.config import Config
 from skywatch.cluster.logs import ALERTS
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import reading
@@ -29,7 +30,13 @@ from skywatch.history.archive.past import History
 from skywatch.history.archive.recording import Recording
 from skywatch.history.archive.selection import ALWAYS, Selection
 from skywatch.offline.files.writer import recording_writer, table_writer
+from skywatch.offline.other_frames import EXPORT_COLUMN, other_frames_of
 from skywatch.storage.log import Store
+
+_LOGGED = (
+    pa.field(EXPORT_COLUMN, pa.list_(pa.int64())),
+    pa.field("logged_times", pa.list_(pa.float64())),
+)
 
 
 def _prepared(_context: click.Context, _option: click.Parameter, out: Path) -> Path:
@@ -62,24 +69,34 @@ def command() -> None:
 @click.option(
     "--all-frames",
     is_flag=True,
-    help="Also the other recorded frames, with a null `id`: callsigns, and those of aircraft with "
-    "no fix. `score` needs them to show either.",
+    help="Put the other recorded frames in the same file, with a null `id`.",
 )
-def receptions(config: Config, out: Path, wanted: Wanted, all_frames: bool) -> None:
+@click.option(
+    "--without-lost",
+    is_flag=True,
+    help="Exit with 0 though a lost machine may hold receptions that are not recorded.",
+)
+def receptions(
+    config: Config, out: Path, wanted: Wanted, all_frames: bool, without_lost: bool
+) -> None:
     """Write every recorded reception once, as a recording with an `id` column.
 
-    --since and --until go by when a frame was sent.
+    The other recorded frames, which give callsigns and show jamming, go to OUT.others, where
+    `score` finds them. --since and --until go by when a frame was sent.
     """
     with contextlib.ExitStack() as stack:
-        recording, ids = asyncio.run(_gather(config, out, wanted, all_frames, stack))
-        count = others = 0
-        with recording_writer(out, ids, with_id=True) as write:
-            for frames in recording.frames():
-                write(frames)
-                count += len(frames)
-                others += int((frames["id"] == NO_ID).sum())
-    also = f" and {others:,} other frames" if all_frames else ""
-    click.echo(f"Wrote {count - others:,} receptions{also} to {out}")
+        recording, ids, lost = asyncio.run(_gather(config, out, wanted, stack))
+        count, others = _write_recording(recording, ids, out, all_frames)
+    if all_frames:
+        click.echo(f"Wrote {count:,} receptions and {others:,} other frames to {out}")
+    else:
+        click.echo(f"Wrote {count:,} receptions to {out}")
+        click.echo(f"Wrote {others:,} other frames to {other_frames_of(out)}", err=True)
+    if lost and not without_lost:
+        raise SkywatchError(
+            f"the export lacks what may be held by lost machines: {', '.join(lost)}. That is "
+            "recorded when they return. To accept the loss, give --without-lost or remove them"
+        )
 
 
 @command.command()
@@ -188,10 +205,12 @@ async def _last_step(config: Config, store: Store) -> int:
 
 
 async def _gather(
-    config: Config, out: Path, wanted: Wanted, all_frames: bool, stack: contextlib.ExitStack
-) -> tuple[Recording, list[str]]:
+    config: Config, out: Path, wanted: Wanted, stack: contextlib.ExitStack
+) -> tuple[Recording, list[str], list[str]]:
+    """Also returns each row's receiver, and the lost machines that may hold more."""
     async with _stored(config, wanted, None) as (history, extent, selection, registry):
-        _tell_of_lost_machines(registry.layout or config.layout)
+        layout = registry.layout or config.layout
+        lost = [*filter(layout.takes_feeders, layout.lost)]
         if selection.areas:
             inside = await export.spells_in(history, extent, selection)
             selection = Selection(selection.period, (*selection.spells, inside))
@@ -203,16 +222,27 @@ async def _gather(
         with progress_bar() as bar:
             task = bar.add_task("Reading", total=None if selection.spells else rows)
             advance = partial(bar.advance, task)
-            await export.gather(history, extent, selection, recording, all_frames, advance)
-        return recording, ids
+            await export.gather(history, extent, selection, recording, advance)
+        return recording, ids, lost
 
 
-def _tell_of_lost_machines(layout: Layout) -> None:
-    for name in filter(layout.takes_feeders, layout.lost):
-        click.echo(
-            f"{name} is lost. What it may hold is not recorded until it returns, and is left out.",
-            err=True,
-        )
+def _write_recording(
+    recording: Recording, ids: list[str], out: Path, all_frames: bool
+) -> tuple[int, int]:
+    """Returns how many receptions there were, and how many other frames."""
+    count = others = 0
+    with (
+        recording_writer(out, ids, with_id=True, more=_LOGGED) as write,
+        recording_writer(other_frames_of(out), ids) as write_beside,
+    ):
+        for frames, *logged in recording.pieces():
+            is_other = frames["id"] == NO_ID
+            count, others = count + int(np.sum(~is_other)), others + int(is_other.sum())
+            if not all_frames:
+                write_beside(frames.compress(is_other))
+                frames, logged = frames.compress(~is_other), [it.filter(~is_other) for it in logged]
+            write(frames, *logged)
+    return count, others
 
 
 async def _copy(tables: AsyncIterator[pa.Table], schema: pa.Schema, out: Path) -> int:

@@ -19,7 +19,8 @@ from skywatch.core.model.radios import describe_set_aside
 from skywatch.live.delivery.regions import Regions
 from skywatch.offline.files.overlap import ahead
 from skywatch.offline.files.receivers import read_receivers
-from skywatch.offline.files.recordings import count_rows, read_frames
+from skywatch.offline.files.recordings import count_rows
+from skywatch.offline.other_frames import read_with_other_frames
 from skywatch.offline.parallel import pipeline_for
 from skywatch.offline.results import Totals, write_results
 
@@ -133,6 +134,6 @@ def _quarantines(reasons: dict[int, Reason], ids: list[str]) -> Iterator[str]:
 def _frames(recordings: tuple[Path, ...], ids: list[str]) -> Iterator[Array]:
     with progress_bar() as bar:
         task = bar.add_task("Scoring", total=count_rows(recordings))
-        for frames in ahead(read_frames(recordings, ids), _CHUNKS_AHEAD):
+        for frames in ahead(read_with_other_frames(recordings, ids), _CHUNKS_AHEAD):
             yield frames
             bar.update(task, completed=int(frames["id"][-1]))

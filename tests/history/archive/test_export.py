@@ -27,7 +27,7 @@ def test_a_stopped_cluster_exports_all_that_was_sent_before_the_stop(tmp_path):
 
 
 @pytest.mark.cluster
-def test_an_export_of_all_frames_keeps_callsigns_when_it_is_scored(tmp_path):
+def test_an_export_keeps_callsigns_when_it_is_scored(tmp_path):
     name, no_fix, all_call = (
         with_parity(bytes.fromhex(frame))
         for frame in ("8d4ca000202cc371c32ce0", "8d4ca00100a59000000000", "5d4ca001")
@@ -48,8 +48,12 @@ def test_an_export_of_all_frames_keeps_callsigns_when_it_is_scored(tmp_path):
         others = Counter(row["frame"] for row in csv.DictReader(file) if not row["id"])
     assert others == {name.hex(): 3, no_fix.hex(): 24, all_call.hex(): 3}
     assert "24 receptions and 30 other frames" in said
-    skywatch("score", out, "--receivers", inputs[0], "--out", tmp_path / "scored")
-    assert pq.read_table(tmp_path / "scored/verdicts.parquet")["callsign"][-1].as_py() == "KLM1023"
+    cluster.run("export", "receptions", "--out", plain := tmp_path / "plain.parquet")
+    assert pq.read_table(plain)["id"].null_count == 0 and pq.read_metadata(plain).num_rows == 24
+    assert pq.read_metadata(f"{plain}.others").num_rows == 30
+    for export in (out, plain):
+        skywatch("score", export, "--receivers", inputs[0], "--out", scored := tmp_path / "scored")
+        assert pq.read_table(scored / "verdicts.parquet")["callsign"][-1].as_py() == "KLM1023"
 
 
 def test_a_date_without_hyphens_is_not_taken_for_unix_seconds(tmp_path):

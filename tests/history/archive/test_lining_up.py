@@ -10,6 +10,7 @@ from skywatch.history.archive import lining_up, recording
 from skywatch.history.archive.heard import NAMED, Heard
 from skywatch.history.archive.streams import in_streams
 from skywatch.history.archive.twins import once
+from tests.history.archive.exported import frames_of
 from tests.history.archive.test_stamps import flying, heard, stamped
 
 UNNAMED = np.zeros(0, np.int64)
@@ -73,9 +74,48 @@ def test_none_is_dropped_and_only_lines_that_leave_frames_out_have_a_spare_row(n
     assert spare <= 2 * any(line.lacking for line in PLANS[name])  # of 1,200
 
 
-@pytest.mark.xfail(reason="sparse-streams-misexported", strict=True, raises=AssertionError)
-def test_a_lone_frozen_aircraft_loses_nothing_in_a_redial_onto_a_faster_path():
-    assert not any(errors([Line(0, 20, 2), Line(20)], 1, 0.0, seed)[0] for seed in range(200))
+def found_in_export(rows, folder, named=UNNAMED):
+    """The id and time of each logged row that an export shows, and how many rows it has."""
+    folder.mkdir()
+    made, names = recording.Recording(folder, len(rows), "a"), np.zeros(len(named), NAMED)
+    names["id"], names["head"] = named, rows["head"][named]
+    made.add(Heard(rows, names))
+    found, count = [], 0
+    for frames, ids, times in made.pieces():
+        for row, own, when in zip(frames, ids.to_pylist(), times.to_pylist(), strict=True):
+            assert not own or (len(own) > 1 and row["id"] in own and row["server_time"] <= when[0])
+            found += zip(own or [row["id"]], when or [row["server_time"]], strict=True)
+        count += len(frames)
+    return sorted(found), count
+
+
+@pytest.mark.parametrize("counters", [False, True])
+@pytest.mark.parametrize("plan", PLANS)
+def test_every_logged_row_is_in_the_export_or_listed_there(tmp_path, monkeypatch, plan, counters):
+    monkeypatch.setattr(recording, "PIECE_ROWS", 300)
+    sent = heard(np.random.default_rng(0), 0, 3, 0.5)
+    sent["clock"] = counters * (1 + np.arange(len(sent)))
+    rows, truth = recorded(sent, PLANS[plan])
+    named = np.unique(truth[::-1], return_index=True)[1][::3]
+
+    found, _ = found_in_export(rows, tmp_path / "scratch", len(rows) - 1 - named)
+
+    assert found == rows[["id", "server_time"]].tolist()
+
+
+def test_a_repeat_that_cannot_be_told_from_a_copy_is_listed_with_it(tmp_path):
+    """A lone frozen aircraft's feeder redials onto a faster path, so its first row there comes with
+    the old path's last. Equal paths that overlap by that one row log the very same rows."""
+    dropped = 0
+    for seed in range(200):
+        rows, _ = recorded(
+            heard(np.random.default_rng(seed), 0, 1, 0.0), [Line(0, 20, 2), Line(20)]
+        )
+        if len(once(rows, UNNAMED)) < len(rows):
+            found, count = found_in_export(rows, tmp_path / str(seed))
+            assert found == rows[["id", "server_time"]].tolist()
+            dropped += len(rows) - count
+    assert dropped
 
 
 def test_a_new_connection_that_has_frames_in_another_order_doubles_no_flying_aircraft():
@@ -106,7 +146,7 @@ def test_a_large_export_keeps_a_receivers_streams_whole_and_the_named_ids(tmp_pa
     named = everyone[everyone["connection"] == 2][["id", "head"]].astype(NAMED)
     made = recording.Recording(tmp_path, len(everyone), "abcdef")
     made.add(Heard(everyone, named))
-    ids = np.concatenate([*made.frames()])["id"]
+    ids = frames_of(made)["id"]
     assert sorted(truth[ids % len(rows)]) == sorted(6 * [*set(truth)])
     assert set(named["id"]) <= set(ids)
 
@@ -116,4 +156,4 @@ def test_a_receiver_with_too_many_rows_for_one_piece_is_exported_once(tmp_path, 
     rows, truth = recorded(heard(np.random.default_rng(0), 0, 20, 0.5), [Line(), Line(0, 99, 2)])
     made = recording.Recording(tmp_path, len(rows), "a")
     made.add(Heard(rows))
-    assert sorted(truth[np.concatenate([*made.frames()])["id"]]) == sorted(set(truth))
+    assert sorted(truth[frames_of(made)["id"]]) == sorted(set(truth))

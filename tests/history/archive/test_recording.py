@@ -10,6 +10,7 @@ from skywatch.history.archive import heard, recording
 from skywatch.history.archive.recording import Recording
 from skywatch.history.archive.selection import ALWAYS, Period, Selection
 from skywatch.history.archive.twins import once
+from tests.history.archive.exported import frames_of
 from tests.history.archive.test_stamps import stamped
 
 HEAD = 0x8D4CA000
@@ -91,7 +92,7 @@ def test_a_recording_of_many_pieces_is_in_order_and_whole(tmp_path, monkeypatch,
 
     first["id"][::2] += count
     fields = ["server_time", "receiver", "clock", "id"]
-    assert np.concatenate([*made.frames()])[fields].tolist() == sorted(first[fields].tolist())
+    assert frames_of(made)[fields].tolist() == sorted(first[fields].tolist())
 
 
 def test_each_reception_is_in_one_period_however_late_its_other_copy(tmp_path):
@@ -105,7 +106,7 @@ def test_each_reception_is_in_one_period_however_late_its_other_copy(tmp_path):
         (folder := tmp_path / str(since)).mkdir()
         made = Recording(folder, len(rows), "a", Selection(Period(since, since + 100)))
         made.add(heard.Heard(rows))
-        found.append(np.concatenate([*made.frames()])["id"].tolist())
+        found.append(frames_of(made)["id"].tolist())
     assert found == [[0], [4, 3], [], []]
 
 
@@ -297,7 +298,7 @@ def frames(folder, rows, ids="a", period=ALWAYS):
     folder.mkdir()
     made = Recording(folder, len(rows), ids, Selection(period))
     made.add(heard.Heard(rows))
-    return np.concatenate([*made.frames()])["id"].tolist()
+    return frames_of(made)["id"].tolist()
 
 
 def test_an_undated_twin_of_a_dated_copy_is_not_in_the_next_period(tmp_path):

@@ -30,6 +30,7 @@ from skywatch.live.gateway.history import Window
 from skywatch.offline.files.recordings import read_frames
 from skywatch.offline.files.writer import recording_writer, table_writer
 from tests.core.intake.streams import START
+from tests.history.archive.exported import frames_of
 from tests.history.archive.rig import by_aircraft
 from tests.history.archive.test_archive import written
 from tests.live.delivery.outcomes import WEST
@@ -82,9 +83,9 @@ def test_a_selection_gives_the_same_rows_as_a_filter_of_everything(
         selection, rows = selection._replace(areas=()), written(rig)
         (scratch := tmp_path / "scratch").mkdir()
         recording = Recording(scratch, len(rows), [*map(str, range(RECEIVERS))], selection)
-        await export.gather(history, extent, selection, recording, False)
+        await export.gather(history, extent, selection, recording)
         rows = rows[period.has(sent(rows)) & (rows["head"] & 0xFFFFFF == one)]
-        assert sorted(np.concatenate([*recording.frames()])["id"]) == rows["id"].tolist() != []
+        assert sorted(frames_of(recording)["id"]) == rows["id"].tolist() != []
 
     run(story, shards=2)
 
@@ -121,11 +122,11 @@ def test_any_selection_is_a_filter_of_the_whole_however_much_is_archived(
                 found += len(got)
             receivers = [*map(str, range(RECEIVERS))]
             recording = Recording(tmp_path_factory.mktemp("r"), len(rows), receivers, selection)
-            await export.gather(history, extent, selection, recording, False)
+            await export.gather(history, extent, selection, recording)
             wanted = selection.period.has(sent(rows)) & selection.in_spells(
                 rows["head"], sent(rows)
             )
-            ids = np.concatenate([*recording.frames()])["id"]
+            ids = frames_of(recording)["id"]
             assert sorted(ids) == rows["id"][wanted].tolist()
         assert found
 
@@ -229,8 +230,8 @@ def test_periods_that_meet_have_the_rows_and_ids_of_the_whole_export(
     def exported(period):
         selection = Selection(period)
         recording = Recording(tmp_path_factory.mktemp("scratch"), len(rows), "a", selection)
-        asyncio.run(export.gather(None, None, selection, recording, False))
-        return np.concatenate([*recording.frames()])[["id", "server_time"]].tolist()
+        asyncio.run(export.gather(None, None, selection, recording))
+        return frames_of(recording)[["id", "server_time"]].tolist()
 
     monkeypatch.setattr(export, "traffic", traffic)
     edges = [-math.inf, *np.sort(random.uniform(0, 3500, 100)), math.inf]

@@ -97,12 +97,11 @@ async def gather(
     extent: Extent,
     selection: Selection,
     recording: Recording,
-    other_frames: bool,
     advance: Callable[[int], None] = lambda rows: None,
 ) -> None:
-    """Gives the recording the selected receptions, and all that may be twins of them."""
+    """Gives the recording the selected frames, and all that may be twins of them."""
     period, aircraft = with_twins(selection), selection.aircraft
-    async for found in traffic(history, extent, period, aircraft, other_frames=other_frames):
+    async for found in traffic(history, extent, period, aircraft, other_frames=True):
         await asyncio.to_thread(recording.add, found)
         advance(len(found.receptions))
 

@@ -12,7 +12,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -26,7 +26,7 @@ from skywatch.core.model.sites import first_rows
 from skywatch.history.archive.heard import NAMED, Heard
 from skywatch.history.archive.selection import EVERYTHING, Selection
 from skywatch.history.archive.tables.contents import sent
-from skywatch.history.archive.twins import are_named, once
+from skywatch.history.archive.twins import TWIN, are_named, logged_rows, once
 
 PIECE_ROWS: Final = 1_000_000
 _MOST_PIECES: Final = 1 << 16
@@ -34,10 +34,21 @@ _THREADS: Final = min(len(os.sched_getaffinity(0)), 8)  # each needs up to 0.4 G
 _T = TypeVar("_T")
 
 
+class Piece(NamedTuple):
+    frames: Array  # FRAME
+    logged_ids: pa.Array  # for each frame; see `logged_rows`
+    logged_times: pa.Array
+
+
+class _Merged(NamedTuple):
+    receptions: Array
+    twins: Array
+
+
 class Recording:
     """Of the receptions that were sent in a period and any spells. `folder` needs room for all.
 
-    Add them and their twins, and then take the frames.
+    Add them and their twins, and then take the pieces.
     `ids` has the receiver of each row of the registry.
     """
 
@@ -53,6 +64,7 @@ class Recording:
         self._named_counterless = _Spread(folder / "named-rows", RECEPTION, self._by_receiver)
         self._counts = np.zeros(len(ids), np.int64)  # of each receiver's rows with no counter
         self._timed = _Spread(folder / "merged", RECEPTION, self._by_time)
+        self._twins = _Spread(folder / "twins", TWIN, self._by_time)
         self._edges = np.zeros(0)  # of its pieces
         self._times = [np.zeros(1)]  # a sample, which is never empty
 
@@ -67,30 +79,39 @@ class Recording:
         self._named.add(heard.named)
         self._times.append(receptions["server_time"][:: max(PIECE_ROWS // 100, 1)].copy())
 
-    def frames(self) -> Iterator[Array]:
-        """FRAME arrays, in order."""
+    def pieces(self) -> Iterator[Piece]:
+        """In order."""
         times = np.sort(np.concatenate(self._times))
         self._edges = times[np.arange(1, self._pieces) * len(times) // self._pieces]
         self._receptions.flush()
         self._named.flush()
         for merged, counterless, named in _each(self._merged_by_counters, self._pieces):
-            self._timed.add(merged)
+            self._keep(merged)
             self._counterless.add(counterless)
             self._named_counterless.add(named)
         self._counterless.flush()
         self._named_counterless.flush()
         for merged in _each(self._merged_by_streams, math.ceil(self._counts.sum() / PIECE_ROWS)):
-            self._timed.add(merged)
+            self._keep(merged)
         self._timed.flush()
-        yield from _each(lambda piece: _as_frames(self._timed.take(piece)), self._pieces)
+        self._twins.flush()
+        yield from _each(self._piece, self._pieces)
 
     def close(self) -> None:
         """After this, nothing more is written to the folder."""
         by_receiver = self._counterless, self._named_counterless
-        for spread in (self._receptions, self._named, *by_receiver, self._timed):
+        for spread in (self._receptions, self._named, *by_receiver, self._timed, self._twins):
             spread.close()
 
-    def _merged_by_counters(self, piece: int) -> tuple[Array, Array, Array]:
+    def _keep(self, merged: _Merged) -> None:
+        self._timed.add(merged.receptions)
+        self._twins.add(merged.twins)
+
+    def _piece(self, piece: int) -> Piece:
+        frames = _as_frames(self._timed.take(piece))
+        return Piece(frames, *logged_rows(frames["id"], self._twins.take(piece)))
+
+    def _merged_by_counters(self, piece: int) -> tuple[_Merged, Array, Array]:
         """Also the rows that have none, and those of them that verdicts name."""
         rows, named = self._receptions.take(piece), self._named.take(piece)["id"]
         others = rows.compress(rows["clock"] == 0)
@@ -99,16 +120,17 @@ class Recording:
         merged = self._merged(rows.compress(rows["clock"] != 0), named)
         return merged, others, others.compress(are_named(others, named))
 
-    def _merged_by_streams(self, piece: int) -> Array:
+    def _merged_by_streams(self, piece: int) -> _Merged:
         named = self._named_counterless.take(piece)["id"]
         return self._merged(self._counterless.take(piece), named)
 
-    def _merged(self, rows: Array, named: Array) -> Array:
-        merged = once(rows, named)
-        if self._selection == EVERYTHING:
-            return merged
-        merged = merged.compress(self._selection.period.has(sent(merged)))
-        return merged.compress(self._selection.in_spells(merged["head"], sent(merged)))
+    def _merged(self, rows: Array, named: Array) -> _Merged:
+        twins: list[Array] = []
+        merged = once(rows, named, twins.append)
+        if self._selection != EVERYTHING:
+            merged = merged.compress(self._selection.period.has(sent(merged)))
+            merged = merged.compress(self._selection.in_spells(merged["head"], sent(merged)))
+        return _Merged(merged, join(twins, TWIN))
 
     def _by_aircraft(self, records: Array) -> Array:
         return shard_of(records["head"], self._pieces)

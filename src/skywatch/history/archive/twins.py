@@ -1,8 +1,10 @@
 """Finds the rows of the reception logs that are one reception, which came on several connections.
 
 A counter settles it. With none, the connections' streams are lined up. In doubt, both rows stay.
+Where a repeat and a copy give the same bytes no rule is right, so every merged row is listed.
 """
 
+from collections.abc import Callable
 from typing import Final
 
 import numpy as np
@@ -18,6 +20,9 @@ from skywatch.history.archive.lining_up import receptions_of
 from skywatch.history.archive.streams import are_undated, least_of_equals, mixed
 from skywatch.history.archive.tables.contents import sent
 from skywatch.history.archive.unstamped import NONE, join_to, line_up_all, lives
+
+TWIN: Final = np.dtype([("of", "i8"), ("server_time", "f8"), ("id", "i8"), ("logged_time", "f8")])
+"""One of several logged rows that were merged: the id and time of the result, and then its own."""
 
 _ROW: Final = np.dtype(
     [
@@ -36,12 +41,13 @@ _ROW: Final = np.dtype(
 )
 
 
-def once(rows: Array, named: Array) -> Array:
+def once(rows: Array, named: Array, tell: Callable[[Array], None] = lambda _: None) -> Array:
     """Each reception's first row, but with the id that a verdict names, if one does.
 
     If verdicts name two rows of one reception, as when one came over ten minutes late, both stay.
+    `tell` is given the TWINs, if there may be any.
     """
-    keys = mixed(rows["body"], rows["head"], rows["receiver"], rows["clock"])
+    keys = mixed(rows["body"], rows["head"], rows["receiver"], rows["clock"], rows["id"] == NO_ID)
     in_order = np.sort(keys)
     repeated = pc.is_in(keys, pa.array(in_order[1:][in_order[1:] == in_order[:-1]]))
     if not (suspected := repeated.to_numpy(zero_copy_only=False)).any():
@@ -69,7 +75,33 @@ def once(rows: Array, named: Array) -> Array:
     alike["id"] = found["id"]
     for name in ("server_time", "lag_s"):
         alike[name][chosen] = found[name][earliest]
+    merged_into = np.where(kept, np.arange(len(found)), found["chosen"][found["root"]])
+    tell(_twins(found, alike, merged_into))
     return join([rows.compress(~suspected), alike.compress(kept)])
+
+
+def _twins(logged: Array, results: Array, merged_into: Array) -> Array:
+    is_twin = (np.bincount(merged_into)[merged_into] > 1) & (logged["id"] != NO_ID)
+    twins, into = np.empty(np.count_nonzero(is_twin), TWIN), merged_into[is_twin]
+    twins["of"], twins["server_time"] = results["id"][into], results["server_time"][into]
+    twins["id"], twins["logged_time"] = logged["id"][is_twin], logged["server_time"][is_twin]
+    return twins
+
+
+def logged_rows(ids: Array, twins: Array) -> tuple[pa.Array, pa.Array]:
+    """Returns, for each of these receptions, the ids of its logged rows and their times.
+
+    Both lists are in the order of time, and null for a reception that was logged once.
+    """
+    places = pc.index_in(twins["of"].copy(), pa.array(ids.copy())).fill_null(-1).to_numpy()
+    twins, places = twins[places >= 0], places[places >= 0]
+    twins = twins.take(np.lexsort((twins["id"], twins["logged_time"], places)))
+    counts = np.bincount(places, minlength=len(ids))
+    offsets, unmerged = np.append(0, counts.cumsum()).astype(np.int32), pa.array(counts == 0)
+    return (
+        pa.ListArray.from_arrays(offsets, twins["id"].copy(), mask=unmerged),
+        pa.ListArray.from_arrays(offsets, twins["logged_time"].copy(), mask=unmerged),
+    )
 
 
 def are_named(rows: Array, named: Array) -> Array:
@@ -128,7 +160,7 @@ def _end_of_equals(rows: Array, start: int) -> int:
 @inner
 def _are_equal(row: Record, other: Record) -> bool:
     same = (row.receiver, row.clock, row.head) == (other.receiver, other.clock, other.head)
-    return bool(same and row.body == other.body)
+    return bool(same and row.body == other.body and (row.id == NO_ID) == (other.id == NO_ID))
 
 
 @inner
