@@ -42,7 +42,13 @@ _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
     required=True,
     help="The file that keeps frames until they are recorded. Others are made beside it.",
 )
-@click.option("--spool-mb", type=click.IntRange(1), default=1000, show_default=True)
+@click.option(
+    "--spool-mb",
+    type=click.IntRange(1),
+    default=1000,
+    show_default=True,
+    help="The most to keep. While it is full, new frames are dropped and an error is logged.",
+)
 @click.option(
     "--ca", type=_EXISTING_FILE, help="The cluster's ca.pem, unless it has a public certificate."
 )
@@ -54,7 +60,10 @@ def command(
     spool_mb: int,
     ca: Path | None,
 ) -> None:
-    """Forward a decoder's frames to a cluster, with none lost and none repeated.
+    """Forward a decoder's frames to a cluster, and keep each until it is recorded.
+
+    No fault of the cluster or the network loses a frame or repeats one. Frames are lost only while
+    this program is not running, while its spool is full, and from the last 4 s before a power cut.
 
     It uses TLS, except to loopback addresses when there is no --ca.
     """

@@ -24,7 +24,7 @@ is recorded, or resends would add to whatever slows the whole cluster."""
 WINDOW_PIECES: Final = 496
 """Sent and not yet recorded. So is at most `WINDOW_BYTES`, give or take one write."""
 WINDOW_BYTES: Final = 256 * 1024
-SAVE_S: Final = 5.0
+SAVE_S: Final = 1.0
 """How often pieces are written to the disk, while some have waited longer than ANSWER_S."""
 
 _LONGEST_PAUSE_S, _LONGEST_ANSWER_S, _LONGEST_LOOKUP_S = 5.0, 30.0, 120.0

@@ -187,29 +187,46 @@ async def test_a_far_machine_is_asked_once_when_it_is_as_quick_as_before(tmp_pat
         assert await keeper._offset(far) and others.asked == asked
 
 
+async def test_time_waits_for_an_administrator_if_two_clocks_leapt_in_a_short_stop(tmp_path):
+    others = Others(b=(86_400, None), c=(86_400, None))
+    keeper, reached = keeper_among(tmp_path, others), time.time() - 60
+    async with background(keeper.keep(lambda _folder: asyncio.sleep(0, reached))):
+        await until(lambda: others.asked > 10)
+        assert keeper.read().cluster is None and "disagree by 24.0 hours" in keeper.problem
+        others.leads["b"] = (0, None)
+        await until(lambda: keeper.read().cluster)
+    assert lead_s(keeper) == pytest.approx(0, abs=5) and not keeper.problem
+
+
+async def test_so_it_does_if_one_stood_still_through_a_long_stop(tmp_path, monkeypatch):
+    """The clocks and logs are those of the test above. The slow machine is then stopped."""
+    monkeypatch.setattr(timekeeper, "SETTLED_S", 1.0)
+    others = Others(b=(0, None), c=(-86_400, None))
+    keeper, reached = keeper_among(tmp_path, others), time.time() - 86_460
+    async with background(keeper.keep(lambda _folder: asyncio.sleep(0, reached))):
+        await until(lambda: keeper.problem)
+        del others.leads["c"]
+        stopped = time.time()
+        await until(lambda: keeper.read().cluster)
+    assert lead_s(keeper) == pytest.approx(0, abs=5) and time.time() > stopped + 0.8
+
+
 @pytest.mark.parametrize(
-    "true_lead_s",
-    [
-        pytest.param(86_400, id="one clock stood still through a stop of a day"),
-        pytest.param(
-            0,
-            id="two clocks leapt by a day in a short stop",
-            marks=pytest.mark.xfail(
-                reason="one-wrong-clock-at-start", strict=True, raises=AssertionError
-            ),
-        ),
-    ],
+    ("wrong_s", "stopped_s"),
+    [(86_400, 600), (86_400, 1e6), (-3600, 600), (-1.7e9, 1e6), (-60, 1e6)],
 )
-async def test_time_is_right_in_two_worlds_with_the_same_clocks_and_logs(tmp_path, true_lead_s):
-    keeper = keeper_among(tmp_path, Others(b=(86_400, None), c=(86_400, None)))
-    async with keeping(keeper, reached=time.time() - 60):
-        ahead_s = lead_s(keeper)
-    assert ahead_s == pytest.approx(true_lead_s, abs=5)
+async def test_one_wrong_clock_that_the_logs_or_the_others_refute_stops_no_start(
+    tmp_path, wrong_s, stopped_s
+):
+    others = Others(b=(0, None), c=(wrong_s, None))
+    async with keeping(keeper_among(tmp_path, others), time.time() - stopped_s) as keeper:
+        assert lead_s(keeper) == pytest.approx(0, abs=5)
 
 
-@pytest.mark.xfail(reason="one-wrong-clock-at-start", strict=True, raises=AssertionError)
-async def test_time_is_right_again_after_a_start_with_clocks_a_day_ahead(tmp_path):
+async def test_logs_that_are_ahead_of_every_clock_keep_their_order_and_raise_an_alarm(tmp_path):
+    """Either all clocks were a day fast before the stop, or all are a day slow since."""
     keeper = keeper_among(tmp_path, Others(b=(0, None), c=(0, None)))
     async with keeping(keeper, reached=time.time() + 86_400):
-        ahead_s = lead_s(keeper)
-    assert ahead_s == pytest.approx(0, abs=5)
+        skew_s = -lead_s(keeper)
+    assert skew_s == pytest.approx(-86_400, abs=5)
+    assert [*alarms_of(MachineStatus(name="a", clock_skew_s=skew_s))]

@@ -60,7 +60,7 @@ async def test_a_disk_that_will_not_delete_moved_replicas_only_keeps_its_machine
         parents=True
     )
     config = Config(folder=tmp_path, layout=layout, machine="m0", password="p")
-    clock = SimpleNamespace(read=lambda: Clocks(0, None))
+    clock = SimpleNamespace(read=lambda: Clocks(0, None), problem=None)
     survey = Survey(Supervisor(config, restart=True), None, clock, DiskWatch(tmp_path))
     monkeypatch.setattr(host, "WATCH_EVERY_S", 0.01)
     with monkeypatch.context() as failed:

@@ -12,8 +12,8 @@ from skywatch.cluster.planning.certificates import Authority
 from skywatch.core.intake.beast import parse
 from skywatch.core.intake.records import BACKLOG
 from skywatch.live.ingest.relays import Relay
-from skywatch_feed import feeder
-from skywatch_feed.decoder import whole_frames
+from skywatch_feed import cli, feeder
+from skywatch_feed.decoder import PIECE_S, whole_frames
 from skywatch_feed.feeder import Credentials, Feeder
 from skywatch_feed.network import Address
 from skywatch_feed.spool import Spool
@@ -216,3 +216,28 @@ async def test_every_address_is_tried_within_one_longest_pause(tmp_path, monkeyp
             await sleep(0)
         task.cancel()
     assert sum(pauses[-3:]) == pytest.approx(5.0)
+
+
+async def test_a_power_cut_costs_only_what_the_help_says(tmp_path):
+    assert feeder.ANSWER_S + 2 * PIECE_S + feeder.SAVE_S < 4
+    assert "last 4 s before a power cut" in " ".join(cli.command.help.split())
+    async with feeding(Rig(), tmp_path / "spool") as (decoder, _):
+        await decoder.hear(10)
+        await until((tmp_path / "spool").read_bytes)
+
+
+async def test_a_restarted_node_counts_as_behind_until_the_spools_that_it_had_are_in(tmp_path):
+    async with Rig() as rig:
+        async with feeding(rig, tmp_path / "spool") as (decoder, _):
+            await decoder.hear(10)
+            await until((rig.nodes[0].data_dir / "spools").exists)
+            await rig.crash(0)
+            await decoder.hear(10)
+        entries = len(rig.headers())
+        await rig.start()
+        await until(lambda: len(rig.headers()) > entries + 5)
+        assert all(header.backlog for header in rig.headers()[entries + 1 :])
+        async with feeding(rig, tmp_path / "spool") as (decoder, _):
+            await decoder.hear(1)
+            await until(lambda: not rig.headers()[-1].backlog)
+            assert set(rig.serials(1)) == set(range(20))

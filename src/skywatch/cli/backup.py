@@ -3,6 +3,7 @@ from pathlib import Path
 
 import click
 
+from skywatch.base.errors import InputError
 from skywatch.cli._cluster import config_option
 from skywatch.cli._object_store import is_url, store_at, store_options
 from skywatch.cli._paths import FOLDER
@@ -34,9 +35,10 @@ from skywatch.history.backups.places import Backup, updating
     help="Where to write the key that opens its secrets, once it has any. By default OUT.key.",
 )
 @click.option(
-    "--encrypt",
-    is_flag=True,  # off, since a lost key then loses all: see journal/bugs/secrets-spread.md
-    help="Encrypt all of a new backup. Every later run, and any restore, then needs the key.",
+    "--encrypt/--no-encrypt",
+    default=None,  # not for a folder, since a lost key loses all: journal/bugs/secrets-spread.md
+    help="Encrypt all of a new backup, which by default only one in a store is. Every later run, "
+    "and any restore, then needs the key.",
 )
 def command(
     config: Config,
@@ -45,11 +47,18 @@ def command(
     region: str,
     recheck: bool,
     key: Path | None,
-    encrypt: bool,
+    encrypt: bool | None,
 ) -> None:
     """Copy all of a running cluster's data. An earlier backup is brought up to date."""
     place = store_at(out, endpoint, region) if is_url(out) else FOLDER(out)
     with updating(place, config.folder, recheck) as found:
+        if encrypt is None:
+            encrypt = bool(found.bucket) and found.is_new
+        if encrypt and found.bucket and not key:
+            raise InputError(
+                "a backup in a store is encrypted, since it shows where volunteers live: give "
+                "--key, a file to keep its key in. --no-encrypt is for a store of your own"
+            )
         backup = found._replace(named_key=key, encrypt=encrypt)
         asyncio.run(back_up(config, backup))
         if advice := _about_key(backup):

@@ -48,6 +48,7 @@ class MachineStatus(msgspec.Struct, kw_only=True, omit_defaults=True):
     layout_version: int = 0  # the newest that all of its nodes run
     release: str = ""
     edition: int = 0  # the newest formats that it reads
+    file_system_risk: str | None = None  # why its data might not outlast a power cut
     clock_skew_s: float | None = None  # its wall clock's lead over cluster time
     disk_free_bytes: int | None = None
     days_until_full: float | None = None  # None unless the disk is filling

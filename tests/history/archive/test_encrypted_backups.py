@@ -2,11 +2,12 @@
 
 import asyncio
 import shutil
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
 from skywatch.base.errors import FormatError, InputError
+from skywatch.cli import backup as backup_cli
 from skywatch.cluster.backups.folder import LOGS_FILE, SavedLogs
 from skywatch.history.backups import making
 from skywatch.history.backups.making import copy_cluster
@@ -118,3 +119,37 @@ def test_a_plain_backup_is_not_passed_off_as_encrypted(run, tmp_path):
             await back_up(rig, tmp_path / "backup", encrypt=True)
 
     run(story)
+
+
+@pytest.mark.parametrize(
+    ("first", "encrypted"), [((), True), (("--encrypt",), True), (("--no-encrypt",), False)]
+)
+def test_a_new_backup_in_a_store_is_encrypted_and_an_earlier_one_stays_as_it_was(
+    run, store, tmp_path, monkeypatch, first, encrypted
+):
+    def command(*options):
+        """Returns the backup as the command would make it."""
+        asked = []
+        with monkeypatch.context() as changed:
+            changed.setattr(backup_cli, "store_at", lambda *_: PLACE)
+            changed.setattr(backup_cli, "back_up", lambda _, backup: asked.append(backup))
+            changed.setattr(backup_cli, "asyncio", Mock())
+            changed.setattr(backup_cli, "_about_key", lambda _: None)
+            values = backup_cli.command.make_context("", [*options], resilient_parsing=True).params
+            backup_cli.command.callback(
+                **values | {"config": Mock(folder=tmp_path), "out": "s3://b"}
+            )
+        return {"encrypt": asked[0].encrypt, "named_key": asked[0].named_key}
+
+    async def story(rig):
+        for how in asked:
+            with updating(PLACE, tmp_path) as backup:
+                await copy_cluster(rig.config, rig.store, backup._replace(**how))
+
+    with pytest.raises(InputError, match="give --key"):
+        command()
+    asked = [command("--key", str(tmp_path / "key"), *first)]
+    run(story)
+    assert not command()["encrypt"]
+    with opened(PLACE, tmp_path) as backup, SavedLogs.reading(backup.folder) as saved:
+        assert saved.is_encrypted() == encrypted

@@ -23,12 +23,13 @@ from skywatch.cluster.supervision.compiling import compile_roles
 from skywatch.cluster.supervision.credentials import follow_keys
 from skywatch.cluster.supervision.disk import DiskWatch
 from skywatch.cluster.supervision.endpoint import endpoint
+from skywatch.cluster.supervision.file_systems import check_file_system
 from skywatch.cluster.supervision.layouts import ask_for_layout, follow_layouts
 from skywatch.cluster.supervision.peers import Supervisors
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.survey import Survey, alarms_of
 from skywatch.cluster.supervision.timekeeper import Timekeeper
-from skywatch.storage.log.server.program import find_server
+from skywatch.storage.log.server.program import find_server, version_of
 
 HANDOVER_S: Final = 15.0
 """How long the last supervisor of the folder, and its nodes, may take to let go."""
@@ -64,12 +65,13 @@ def _insist(condition: Callable[[], bool], complaint: str) -> None:
 
 def run_host(config: Config, proposal: Proposal, *, restart: bool) -> None:
     """Run until SIGINT, SIGTERM or SIGHUP. `proposal` is committed to the registry at start."""
-    find_server(config.folder)  # says whose build it is, and which it passed over
+    server = find_server(config.folder)  # says whose build it is, and which it passed over
+    risk = check_file_system(config.folder / config.data, version_of(Path(server)))
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     ports = [port for node in config.local_nodes for port in node.ports.values()]
     require_free(config, [config.own_machine.port, *ports])
-    run_until_signalled(_host(config, proposal, restart))
+    run_until_signalled(_host(config, proposal, restart, risk))
 
 
 def require_free(config: Config, ports: list[int]) -> None:
@@ -81,13 +83,13 @@ def require_free(config: Config, ports: list[int]) -> None:
         _insist(partial(is_free, config.listen, port), complaint)
 
 
-async def _host(config: Config, proposal: Proposal, restart: bool) -> None:
+async def _host(config: Config, proposal: Proposal, restart: bool, risk: str | None) -> None:
     _log.info("starting", folder=str(config.folder))
     supervisor, data = Supervisor(config, restart=restart), config.folder / config.data
     data.mkdir(mode=0o700, parents=True, exist_ok=True)
     async with Supervisors.open(config) as peers:
         timekeeper = Timekeeper(lambda: supervisor.config, peers)
-        survey = Survey(supervisor, peers, timekeeper, DiskWatch(data))
+        survey = Survey(supervisor, peers, timekeeper, DiskWatch(data), risk)
         await ask_for_layout(survey)
         try:
             async with endpoint(survey), asyncio.TaskGroup() as tasks:

@@ -41,6 +41,7 @@ class Survey:
     peers: Supervisors
     timekeeper: Timekeeper
     disk: DiskWatch
+    file_system_risk: str | None = None
     store: Store | None = None  # None until connected
     registry: Registry | None = None  # None until the start-up has brought it up to date
     _summary: tuple[float, asyncio.Task[ClusterStatus]] | None = None
@@ -105,6 +106,7 @@ class Survey:
             clock_skew_s=clocks.cluster and clocks.wall - clocks.cluster,
             disk_free_bytes=self.disk.free_bytes(),
             days_until_full=self.disk.days_until_full(),
+            file_system_risk=self.file_system_risk,
         )
 
     async def node(self, spec: NodeSpec) -> NodeStatus:
@@ -132,6 +134,8 @@ class Survey:
         return (await self.store.health()).problems if self.store else ["connecting to storage"]
 
     def _own_problems(self) -> list[str]:
+        if self.timekeeper.problem:
+            return [self.timekeeper.problem]
         if self.registry is None:
             return ["starting"]
         if self.registry.layout and self.registry.layout.version > self.supervisor.layout_version:
@@ -162,5 +166,7 @@ def alarms_of(machine: MachineStatus) -> Iterator[str]:
         yield f"{machine.name}: its clock is {skew_s:+.1f} s from cluster time"
     if days is not None and days < ALARM_DAYS:
         yield f"{machine.name}: its disk will be full in {days:.1f} days"
+    if machine.file_system_risk:
+        yield f"{machine.name}: {machine.file_system_risk}"
     for node in machine.nodes:
         yield from (f"{node.name}: {alarm}" for alarm in node.alarms)

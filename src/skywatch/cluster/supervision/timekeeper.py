@@ -1,12 +1,15 @@
 """Sets this machine's share of cluster time, and keeps it near the machines' median wall clock."""
 
 import asyncio
+import math
 import statistics
 import sys
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Final
+
+import structlog
 
 from skywatch.base.children import dying_with_parent
 from skywatch.cluster.clock import Clock, uptime
@@ -20,7 +23,13 @@ GOOD_ROUND_TRIP_S: Final = 0.005
 """Over the last reading's, so that a far machine too is usually asked once."""
 LONGEST_ROUND_TRIP_S: Final = 0.5
 LEAST_STEP_S: Final = LONGEST_ROUND_TRIP_S / 2  # which a reading can be out by
+DISPUTE_S: Final = 1800.0
+"""Time does not start again so much later than a clock that may be right. It could not go back."""
+SETTLED_S: Final = 10.0
+"""A machine that disputed it must be silent this long, so that a lost answer settles nothing."""
 _POLL_S: Final = 0.1
+
+_log = structlog.get_logger()
 
 
 async def time_in_logs(folder: Path) -> float:
@@ -48,6 +57,8 @@ class Timekeeper:
         self._peers = peers
         self._clock = Clock(config().folder)
         self._clock.unset()
+        self.problem: str | None = None  # why it waits for an administrator
+        self._disputed_at = -math.inf
         self._last_trips_s: dict[str, float] = {}  # of the last reading of each machine
 
     def read(self) -> Clocks:
@@ -75,11 +86,32 @@ class Timekeeper:
                 reached = reached or asyncio.ensure_future(in_logs(self._config().folder))
                 if reached.done() and (len(offsets) > 1 or self._config().machine is None):
                     walls = [uptime() + each.wall for each in offsets]
-                    self._clock.adopt(_starting_time(walls, reached.result()))
+                    self._start_unless_disputed(walls, reached.result())
                 await asyncio.sleep(_POLL_S)
         finally:
+            self.problem = None
             if reached:
                 reached.cancel()
+
+    def _start_unless_disputed(self, walls: list[float], reached: float) -> None:
+        """One clock that stood still through a long stop reads like two that leapt in a short one.
+
+        A new cluster has no logs to tell a clock that may be right from one that cannot be.
+        """
+        start = _starting_time(walls, reached)
+        earliest = min((wall for wall in walls if wall >= reached > 0), default=start)
+        all_answer = len(walls) >= len(self._config().layout.machines)
+        if start - earliest > DISPUTE_S:
+            if not self.problem:
+                self.problem = (
+                    f"the machines' clocks disagree by {(start - earliest) / 3600:.1f} hours about "
+                    "how long the cluster was stopped. It starts once you set the wrong clocks, "
+                    "or stop the machine whose clock is slow"
+                )
+                _log.error("waiting for an administrator", problem=self.problem)
+            self._disputed_at = uptime()
+        elif all_answer or uptime() > self._disputed_at + SETTLED_S:
+            self._clock.adopt(start)
 
     def _catch_up(self, offsets: list[Clocks]) -> None:
         """A machine that was paused steps to a time that another has, and a majority bear out."""

@@ -46,6 +46,11 @@ class Backup(NamedTuple):
         return self.original or self.folder
 
     @property
+    def is_new(self) -> bool:
+        """Whether no run has finished in a store, or begun in a folder."""
+        return not (self.folder / LOGS_FILE).exists()
+
+    @property
     def key_file(self) -> Path | None:
         """Of the key that opens its secrets. No copy of the backup has it."""
         beside = None if self.bucket else Path(f"{self.home.resolve()}.key")

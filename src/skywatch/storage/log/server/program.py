@@ -47,11 +47,11 @@ def version_of(program: Path) -> str:
     return found[1].decode() if found else ""
 
 
-def is_recent(version: str) -> bool:
+def is_recent(version: str, oldest: str = TESTED) -> bool:
     def numbers(text: str) -> list[int]:
         return [*map(int, re.findall(r"\d+", text)[:3]), "-" not in text]  # a preview comes first
 
-    return numbers(version) >= numbers(TESTED)
+    return numbers(version) >= numbers(oldest)
 
 
 def copy_into(folder: Path, program: Path) -> Path:
