@@ -418,7 +418,7 @@ class _Ingest:
         """Having closed, it stays so until it has kept up for a while, unless it is needed."""
         others_keep_up = self._gossip.peers.most_keep_up
         self._note_room()
-        if self._full_ticks or self._should_refuse(others_keep_up):
+        if self._should_refuse(others_keep_up):
             if self._ports.are_open:
                 self._node.log.error("refusing feeders", reason=self._problem())
                 self._rested = self._ticks + RESTING_TICKS
@@ -471,6 +471,7 @@ class _Ingest:
             behind = min(behind, self._ticks - self._joined)
         return (
             self._is_isolated
+            or self._full_ticks > 0
             or self._tenure.is_lent
             or (behind > STALLED_TICKS and bus.slow and self._gossip.peers.any_keeps_up)
             or (others_keep_up and (behind > HOPELESS_TICKS or self._is_behind_its_log))
