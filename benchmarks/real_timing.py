@@ -2,10 +2,14 @@
 
     python benchmarks/real_timing.py crowd_30_min.csv                  # sensors.csv is beside it
     python benchmarks/real_timing.py crowd_30_min.csv --seeds 0 0 --keep spoofed/
+    python benchmarks/real_timing.py crowd_30_min.csv --cold 40 320    # starts during a drag
 
 Each seed spoofs a few aircraft for two minutes each, and leaves the rest to teach the clocks. Tune
 on seeds below 1000, and report on the default ones. A spoof is well heard if it has 20 messages in
 its first 30 s, one of them with five hearers. A drag is timed from when it is 0.75 km out.
+
+With `--cold`, each seed is 75 s from some time in that span, and its one drag is under way while
+the clocks are learned. From 40 to 320 s, few aircraft join the northern receivers to the southern.
 
 `--keep` leaves a folder for each seed: `recording.parquet` and `receivers.csv`, to score or to feed
 to a cluster; `spoofs.json`, with times from the recording's start; and what `score` made of them.
@@ -47,13 +51,18 @@ class Run(NamedTuple):
     radius_km: Array
 
 
-def run(path: Path, kinds: list[str], keep: Path | None, seed: int) -> Run:
+def run(
+    path: Path, kinds: list[str], cold: tuple[float, float] | None, keep: Path | None, seed: int
+) -> Run:
     real, receivers = RealRecording(path), read_sensors(path.with_name("sensors.csv"))
     ids = receivers.sites.ids
     with tempfile.TemporaryDirectory() as scratch:
         folder = (keep or Path(scratch)) / str(seed)
         folder.mkdir(parents=True, exist_ok=True)
-        spoofs = real.write_spoofed(folder / "set.csv", kinds, seed)
+        if cold:
+            spoofs = [real.write_cold_drag(folder / "set.csv", cold, seed)]
+        else:
+            spoofs = real.write_spoofed(folder / "set.csv", kinds, seed)
         listed = {"start": START, "spoofs": [spoof._asdict() for spoof in spoofs]}
         (folder / "spoofs.json").write_text(json.dumps(listed, indent=1) + "\n")
         write_receivers(folder / "receivers.csv", receivers)
@@ -70,7 +79,7 @@ def run(path: Path, kinds: list[str], keep: Path | None, seed: int) -> Run:
         time, lat, lon = (own[name].to_numpy() for name in ("time", "true_lat", "true_lon"))
         errors.append(real.error_km(spoof.aircraft, time - START, lat, lon))
         radii.append(own["true_radius_km"].to_numpy())
-    named = [f"seed {seed}: {alert['incident']}" for alert in false]
+    named = [f"seed {seed}: {alert['incident']} ({alert['confidence']})" for alert in false]
     return Run(found, named, np.concatenate(errors), np.concatenate(radii))
 
 
@@ -92,10 +101,18 @@ def detections(found: list[Found]) -> Table:
 @click.argument("recording", type=EXISTING_FILE)
 @click.option("--seeds", type=(int, int), default=(1000, 1127), help="The first and last.")
 @click.option("--each", type=click.IntRange(1, 4), default=2, help="Spoofs of each kind in a run.")
+@click.option("--cold", type=(float, float), help="Start during a drag, between these seconds.")
 @click.option("--jobs", default=2, help="Runs at once.")
 @click.option("--keep", type=FOLDER, help="Keep each seed's recording and results in this folder.")
-def main(recording: Path, seeds: tuple[int, int], each: int, jobs: int, keep: Path | None) -> None:
-    one = partial(run, recording, [*OFFSETS] * each, keep)
+def main(
+    recording: Path,
+    seeds: tuple[int, int],
+    each: int,
+    cold: tuple[float, float] | None,
+    jobs: int,
+    keep: Path | None,
+) -> None:
+    one = partial(run, recording, [*OFFSETS] * each, cold, keep)
     runs = [one(seeds[0])]  # compile once, for every job
     with ProcessPoolExecutor(jobs, get_context("spawn")) as workers:
         runs += workers.map(one, range(seeds[0] + 1, seeds[1] + 1))

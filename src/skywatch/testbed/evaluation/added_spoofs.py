@@ -17,7 +17,7 @@ from skywatch.testbed.simulator.flight import MESSAGE
 
 _LEARNING_S = 60.0  # no spoof begins while the first clocks are being learned
 _HONEST_FIRST = 20  # messages of an aircraft before its spoof may begin
-_LASTS_S = 120.0
+_LASTS_S, _COLD_RUN_S = 120.0, 75.0
 _FLICKER_M = 100_000.0
 _NEIGHBOURS = 30  # on each side; the median of their places outvotes a flicker
 
@@ -90,10 +90,28 @@ class RealRecording:
             first = out[self.time[out] <= began + 30]
             well_heard = bool(len(first) >= 20 and self._hearers[first].max() >= 5)
             spoofs[aircraft] = AddedSpoof(kind, aircraft, onset, began, end, well_heard)
+        self._write(path, lat, lon, kept)
+        return list(spoofs.values())
+
+    def write_cold_drag(self, path: Path, starts_s: tuple[float, float], seed: int) -> AddedSpoof:
+        """Write a short LocaRDS set that begins about as a well-heard aircraft is dragged off."""
+        random, kind = np.random.default_rng(seed), "drag-40-m-s"
+        start = random.uniform(*starts_s)
+        kept = (self.time >= start) & (self.time < start + _COLD_RUN_S)
+        weights = np.array([(kept * self._hearers)[r].sum() for r in self.rows.values()]) ** 2.0
+        aircraft = list(self.rows)[random.choice(len(weights), p=weights / weights.sum())]
+        onset, rows = start + random.uniform(-25, 5), self.rows[aircraft]
+        lat, lon = self.lat.copy(), self.lon.copy()
+        out_m = OFFSETS[kind].growth_m_s * np.maximum(self.time[rows] - onset, 0)
+        lat[rows], lon[rows] = towards(lat[rows], lon[rows], random.uniform(0, math.tau), out_m)
+        self._write(path, lat, lon, kept)
+        began = max(start, onset + OUT_KM * 1000 / OFFSETS[kind].growth_m_s)
+        return AddedSpoof(kind, aircraft, onset, began, math.inf, True)
+
+    def _write(self, path: Path, lat: Array, lon: Array, kept: Array) -> None:
         moved = self._table.drop_columns(["latitude", "longitude"])
         moved = moved.append_column("latitude", [lat]).append_column("longitude", [lon])
         pyarrow.csv.write_csv(moved.filter(kept), path)
-        return list(spoofs.values())
 
     def _onsets(self, aircraft: str) -> Array:
         times = self.time[self.rows[aircraft][_HONEST_FIRST:]]

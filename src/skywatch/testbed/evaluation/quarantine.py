@@ -36,7 +36,7 @@ class Quarantines:
     def grade(self, result: Grade, faults: Array, start: float) -> None:
         """Add samples of the two waits for each kind of fault. Infinity means never."""
         waits = defaultdict(list)
-        copies = np.array(self._copies)
+        copies, faults = np.array(self._copies), faults[faults["kind"] != Fault.WARMING]
         for receiver in np.unique(faults["receiver"]).tolist():
             own, gain_db = faults[faults["receiver"] == receiver], 0.0
             for fault, until in zip(own, np.append(own["time"][1:], self._now), strict=True):

@@ -53,15 +53,19 @@ RADIO = np.dtype(
         ("skyline", "f4", SECTORS + 1),  # sine of the lowest elevation in view, by direction
         ("pattern_db", "f4", SECTORS + 1),
         ("echo_s", "f4", SECTORS + 1),  # lasting timestamp error from multipath
+        ("reflection_s", "f4", SECTORS + 1),  # far more, where only a reflection is heard
+        ("reflection_edge", "f4"),  # the part of a sector over which that sets in; 0 if never
         ("counter_hz", "f8"),
         ("drift", "f8"),
         ("noise_s", "f8"),
         ("mistimed", "f8"),  # the share of its timestamps that are far out
         *((name, "f8", 3) for name in ("wander_s", "wander_rad_s", "wander_phase")),
+        ("warming_lag_s", "f8"),  # with which its rate follows the temperature; 0 if it does not
         *((name, "f8") for name in ("flush_s", "delay_s", "stall_chance", "replay_s")),
         ("autogain", "u1"),  # 0 off, 1 small steps, 2 also a probe every five minutes
         # What changes in a run:
         *((name, "f8") for name in ("clock_offset_s", "gain_db", "down_until_s", "busy_until_s")),
+        *((name, "f8") for name in ("warming_from_s", "warming_to", "warmed_s", "warmed_rate")),
         ("next_fault", "i8"),
     ],
     align=True,

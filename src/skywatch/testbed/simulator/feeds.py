@@ -8,7 +8,7 @@ from skywatch.base.jit import Array, Record, inner, jit, kernel
 from skywatch.core.intake.records import FRAME
 from skywatch.testbed.simulator.chance import heavy, mix, normal, uniform, wobble
 from skywatch.testbed.simulator.crowd import Clock, Flaw
-from skywatch.testbed.simulator.faults import suffer
+from skywatch.testbed.simulator.faults import suffer, wandered_s
 from skywatch.testbed.simulator.squitter import identification_body, write_frame, write_other_frame
 
 _MESSAGE_S = 120e-6
@@ -38,8 +38,8 @@ def report(
     for at, row in enumerate(rows):
         radio = radios[row]
         feed_key = radios[radio.receiver].key
-        wander_s = _wander_s(radio, from_s)
-        wander_rate = _wander_s(radio, from_s + 1) - wander_s
+        wander_s = wandered_s(radio, from_s)
+        wander_rate = wandered_s(radio, from_s + 1) - wander_s
         i, end = edges[at], edges[at + 1]
         second = mix(radio.key, int(from_s))
         quiet = 0  # copies from aircraft whose other frames are made up here
@@ -132,16 +132,6 @@ def count_copies(frames: Array, messages: Array) -> None:
                 message.copies += 1
                 message.timed += kind == _TIMED
                 message.first_seen = min(message.first_seen, frame.server_time)
-
-
-@inner
-def _wander_s(radio: Record, time_s: float) -> float:
-    total = 0.0
-    for i in range(3):
-        total += radio.wander_s[i] * math.sin(
-            radio.wander_rad_s[i] * time_s + radio.wander_phase[i]
-        )
-    return total
 
 
 @inner

@@ -150,7 +150,7 @@ def _in_view(radio: Record, sources: Array, fading_db: float, paths: Array, coun
         source = sources[path.message]
         dx, dy, dz = source.x - radio.x, source.y - radio.y, source.z - radio.z
         path.range_m = math.sqrt(dx * dx + dy * dy + dz * dz)
-        path.margin_db, path.echo_s = _path(radio, dx, dy, dz, path.range_m)
+        path.margin_db, path.echo_s = path_to(radio, dx, dy, dz, path.range_m)
         if radio.flaw == Flaw.INVENTS:
             path.margin_db, path.echo_s = 20 * uniform(path.key, 1) - 6, 1e-3 * uniform(path.key, 2)
     kept = 0
@@ -232,7 +232,7 @@ def _survival(radio: Record, margin_db: float) -> float:
 
 
 @inner
-def _path(radio: Record, dx: float, dy: float, dz: float, range_m: float) -> tuple[float, float]:
+def path_to(radio: Record, dx: float, dy: float, dz: float, range_m: float) -> tuple[float, float]:
     """Decibels above the decoding threshold before fading, and the delay from multipath."""
     axes = radio.axes
     east = axes[0, 0] * dx + axes[0, 1] * dy
@@ -245,7 +245,11 @@ def _path(radio: Record, dx: float, dy: float, dz: float, range_m: float) -> tup
     shadow_db = max(hidden + 0.002, 0.0) * 2500  # 5 dB when grazing
     off_beam_db = radio.null_db * max(elevation, 0.0) / (0.25 + abs(elevation))
     gain_db = _between(radio.pattern_db, sector) - off_beam_db - shadow_db
-    return 8.686 * math.log(radio.range_m / range_m) + gain_db, _between(radio.echo_s, sector)
+    echo_s = _between(radio.echo_s, sector)
+    if radio.reflection_edge:
+        across = min(max(0.5 + (sector % 1.0 - 0.5) / radio.reflection_edge, 0.0), 0.999)
+        echo_s += _between(radio.reflection_s, int(sector) + across)
+    return 8.686 * math.log(radio.range_m / range_m) + gain_db, echo_s
 
 
 @inner

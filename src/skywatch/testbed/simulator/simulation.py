@@ -19,6 +19,7 @@ from skywatch.testbed.simulator.crowd import Flaw, make_crowd, place
 from skywatch.testbed.simulator.earth import towards
 from skywatch.testbed.simulator.faults import plan_faults
 from skywatch.testbed.simulator.flight import MESSAGE
+from skywatch.testbed.simulator.hardships import inflict
 from skywatch.testbed.simulator.hearing import Channel, Sky, sky_of
 from skywatch.testbed.simulator.interference import Interference
 from skywatch.testbed.simulator.look_alikes import LookAlikes
@@ -59,10 +60,11 @@ class Simulation:
         self.scenario, self.start = scenario, start
         self._world = make_world(scenario)
         self._radios = make_crowd(scenario, self._world)
+        hardships = inflict(scenario, self._radios[: len(self._world.site_lat)])
         self.receivers: Array = self._radios[: len(self._world.site_lat)].copy()
         """RADIO rows: the truth about each receiver as the run starts."""
         self.ids = [f"rx{row:05d}" for row in range(len(self.receivers))]
-        self._faults = plan_faults(scenario, self.receivers, scenario.centre)
+        self._faults = plan_faults(scenario, self.receivers, hardships)
         self._radios["next_fault"] = np.searchsorted(
             self._faults["receiver"], np.arange(len(self._radios))
         )
@@ -88,6 +90,11 @@ class Simulation:
         """Ids, latitudes, longitudes and heights as the volunteers gave them."""
         rows = self.receivers
         return self.ids, rows["listed_lat"], rows["listed_lon"], rows["listed_alt_m"]
+
+    @property
+    def radios(self) -> Array:
+        """RADIO rows as they stand at the end of the latest second."""
+        return self._radios
 
     @property
     def uuids(self) -> list[str]:
