@@ -275,4 +275,5 @@ def test_a_checkpoint_keeps_every_current_memo_in_a_few_bytes(count):
     entry = encode_checkpoint(Checkpoint(0, start, snapshot, joined([])))
     assert sorted(decode_checkpoint(entry).snapshot.memos.tolist()) == sorted(kept.tolist())
     empty = encode_checkpoint(Checkpoint(0, start, Engine().snapshot(), joined([])))
-    assert len(empty) < 10_600 and len(entry) - len(empty) < 100 + 6 * count
+    assert not any(map(len, decode_checkpoint(empty).snapshot[1:]))  # so it is only their layouts
+    assert len(entry) - len(empty) < 100 + 6 * count

@@ -82,12 +82,13 @@ class Engine:
         self._oversized_ticks = self._oversized_ticks + 1 if self._roster.is_oversized else 0
         if self._oversized_ticks > _SHRINK_AFTER_TICKS:
             self._roster = self.restore([self.snapshot()])._roster
-        no_fix, fixed, tracks = self._tracker.tick(batch, tick, self._out, self._roster)
+        no_fix, degraded, fixed, tracks = self._tracker.tick(batch, tick, self._out, self._roster)
         outcome, training = self._collect(model, issued, copies)
         outcome.incidents.extend(open_incidents(self._roster, review.alerts, issued))
         if len(no_fix) or len(tracks):
             training = training._replace(sightings=sightings_in(no_fix, tracks))
-        return replace(outcome, no_fix=no_fix, fixed=fixed, tracks=tracks), training
+        outcome = replace(outcome, no_fix=no_fix, degraded=degraded, fixed=fixed, tracks=tracks)
+        return outcome, training
 
     def owed_looks(self) -> Array:
         """The OWED spans, once a second look at them is worth taking."""

@@ -1,9 +1,9 @@
-"""Picks the frames of airborne ADS-B aircraft that are giving no position.
+"""Picks the frames of airborne ADS-B aircraft that are giving no position, or a poor NACp.
 
 Most of what a receiver hears is neither a position nor needed. But when an aircraft loses its fix,
 its other frames are all that there is of it. So one table, for all of a node's feeds, remembers who
 is aloft and when each was last placed. It errs towards keeping a frame: the engine, which hears
-from every node, decides who has no fix. See journal/no-fix-frames.md.
+from every node, decides who has no fix. See journal/no-fix-frames.md and degraded-fixes.md.
 """
 
 from typing import Final
@@ -14,7 +14,10 @@ from skywatch.base.cache import lined_zeros, prefetch
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.intake.clock import is_marker
 from skywatch.core.intake.frames import (
+    POOR,
+    UNGRADED,
     big_endian,
+    grade_of_nacp,
     has_position,
     hash_of,
     is_all_call,
@@ -25,6 +28,10 @@ UNPLACED_S: Final = 2.0
 """An aircraft's other frames are kept once this has passed with no position: four of its beats."""
 REMEMBERED_S: Final = 1800.0
 """After this long without a frame, nothing is known of an aircraft."""
+RECOVERY_S: Final = 6
+"""Every good NACp is kept for this long after a poor one, so that the engine sees the recovery."""
+REMINDER_S: Final = 60
+"""Otherwise one is kept this often, so that the engine knows a fall for what it is."""
 
 _BUCKETS, _WAYS = 1 << 16, 4  # a newcomer takes the row in its bucket that is longest unheard
 _UNKNOWN, _ALOFT, _ON_GROUND, _ON_WHEELS = range(4)  # by a frame's type; by the ground switch
@@ -38,6 +45,7 @@ _FIX = np.dtype(
         ("feed", "i4"),  # that gave that position
         ("lead_s", "f4"),  # of that position over the last from any other feed
         ("whereabouts", "u1"),
+        ("nacp_told", "u2"),  # the last second in which its NACp is or was kept; it wraps
     ],
     align=True,
 )
@@ -67,7 +75,7 @@ def note_position(table: Array, frame: Record, is_witness: bool) -> None:
 
 
 @inner
-def is_unplaced(table: Array, frame: Record, is_witness: bool) -> bool:
+def is_unplaced(table: Array, frame: Record, is_witness: bool, keeps_nacp: bool) -> bool:
     """Take in any other frame, and say whether it is to be kept."""
     is_long = frame.length == 14 and is_squitter(frame.data)
     if not (is_long or (frame.length == 7 and is_all_call(frame.data))) or is_marker(frame.clock):
@@ -76,9 +84,26 @@ def is_unplaced(table: Array, frame: Record, is_witness: bool) -> bool:
     fix.whereabouts = _whereabouts(frame.data, is_long, fix.whereabouts)
     if fix.whereabouts != _ALOFT:
         return False
+    if is_long and keeps_nacp and _is_nacp_wanted(fix, frame):
+        return True
     # One feed's positions excuse only its own frames, so that it cannot hide an aircraft.
     placed = fix.placed - (0.0 if frame.receiver == fix.feed else fix.lead_s)
     return bool(frame.server_time > placed + UNPLACED_S or (is_long and frame.data[4] >> 3 == 0))
+
+
+@inner
+def _is_nacp_wanted(fix: Record, frame: Record) -> bool:
+    grade, second = grade_of_nacp(big_endian(frame.data, 4, 11)), int(frame.server_time)
+    if grade == UNGRADED:
+        return False
+    untold_s = (second - fix.nacp_told + 0x8000 & 0xFFFF) - 0x8000
+    if grade == POOR:
+        fix.nacp_told = second + RECOVERY_S & 0xFFFF
+    elif abs(untold_s) > REMINDER_S:
+        fix.nacp_told = second - 1 & 0xFFFF
+    else:
+        return bool(untold_s <= 0)
+    return True
 
 
 @inner
@@ -126,5 +151,6 @@ def _row_for(table: Array, frame: Record, is_witness: bool) -> Record:
     if fix.address != address or abs(time - fix.heard) > REMEMBERED_S:
         fix.address, fix.whereabouts = address, _UNKNOWN
         fix.placed, fix.feed, fix.lead_s = time, -1, 0.0
+        fix.nacp_told = int(time) - 2 * REMINDER_S & 0xFFFF
     fix.heard = time
     return fix

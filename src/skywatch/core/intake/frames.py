@@ -1,8 +1,15 @@
 """Which Mode S frames are airborne position messages, and their 14 bytes as two integers."""
 
+from typing import Final
+
 import numpy as np
 
 from skywatch.base.jit import Array, inner, kernel
+
+UNGRADED: Final = 0
+GOOD: Final = 1
+POOR: Final = 2
+"""What a frame says of its aircraft's fix. Poor is a NIC under 7, or a NACp under 8."""
 
 _GENERATOR = 0x1FFF409
 _INTERROGATORS = 80
@@ -61,6 +68,22 @@ def has_position(body: int) -> bool:
     fields: all zeros, all ones, or zeros but for the top five bits of the latitude.
     """
     return body & _BLANKED != 0 and body & _POSITION != _POSITION
+
+
+@inner
+def grade_of_nic(body: int) -> int:
+    """Of a position message. Its type code tells, whatever the version and the supplements."""
+    type_code = body >> 51
+    return POOR if 13 <= type_code <= 18 or type_code == 22 else GOOD
+
+
+@inner
+def grade_of_nacp(body: int) -> int:
+    """Of any squitter. An airborne status has one from version 1, and a target state from 2."""
+    is_status = body >> 48 == 31 << 3 and body >> 13 & 7 != 0
+    if not is_status and body >> 49 != 29 << 2 | 1:
+        return UNGRADED
+    return POOR if body >> (8 if is_status else 13) & 15 < 8 else GOOD
 
 
 @inner

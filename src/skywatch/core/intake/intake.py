@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from skywatch.base import edition
 from skywatch.base.jit import Array, Record
 from skywatch.core.intake import fixes, floods, floors, lag, passes, stations
 from skywatch.core.intake.feeds import FEED
@@ -50,8 +51,9 @@ class Intake:
 
     def _pick(self, frames: Array, now: float) -> Batch:
         notes = np.empty(len(frames), passes.NOTE)
+        keeps_nacp = edition.in_force >= 3  # engine 5 would take those frames for a lost fix
         feeds, positions, identifications, others = passes.classify(
-            frames, notes, self._fixes, self._feeds
+            frames, notes, self._fixes, self._feeds, keeps_nacp
         )
         self._make_room(feeds)
         receptions, squitters = np.zeros(positions, RECEPTION), np.zeros(identifications, SQUITTER)

@@ -55,7 +55,9 @@ NOTE = np.dtype(
 
 
 @kernel
-def classify(frames: Array, notes: Array, known: Array, fed: Array) -> tuple[int, int, int, int]:
+def classify(
+    frames: Array, notes: Array, known: Array, fed: Array, keeps_nacp: bool
+) -> tuple[int, int, int, int]:
     """Returns how many feeds, positions, identifications and unplaced frames there are."""
     feeds = positions = identifications = unplaced = 0
     for row, frame in enumerate(frames):
@@ -67,7 +69,7 @@ def classify(frames: Array, notes: Array, known: Array, fed: Array) -> tuple[int
             note.kind, positions = _POSITION, positions + 1
             fixes.note_position(known, frame, is_witness)
             continue
-        note.unplaced = fixes.is_unplaced(known, frame, is_witness)
+        note.unplaced = fixes.is_unplaced(known, frame, is_witness, keeps_nacp)
         unplaced += note.unplaced
         if frame.length == 14 and is_identification(frame.data):
             note.kind, identifications = _IDENTIFICATION, identifications + 1

@@ -83,6 +83,7 @@ class Batch(NamedTuple):
     unplaced: Array = np.zeros(0, RECEPTION)
     """Copies of the other frames of airborne aircraft that are giving no position (fixes.py).
 
+    They include the few frames that show a NACp to have fallen, or to be good.
     They have a reception's fields, but are no receptions: they get no `id` and no verdict. An
     all-call reply, which is short, has its parity at the top of `body`, and zeros after it.
     """

@@ -25,6 +25,8 @@ STANDS_S: Final = 10.0
 
 _ENOUGH = 30.0  # the most that a real aircraft with a fix has been seen to gather is 21
 _OUTRIGHT, _SQUITTER, _ALL_CALL = 10.0, 1.0, 0.25  # a short frame carries further than a position
+_ALL_CALL_FORMAT = 11
+_TRAILS_S = 1.0  # the last ADS-B frame before it is switched off may follow a position by this
 _LAPSES_S = 30.0  # evidence does, if no frame adds to it
 _AT_ONCE_S = 2.0  # as much as feeds' delays differ
 _UNBROKEN_S = 5.0  # with evidence this soon after its last position, the fix was lost right then
@@ -65,6 +67,8 @@ def take_other(
         return False
     if not aircraft.evidence or time > aircraft.heard + _LAPSES_S:
         _begin(aircraft, time)
+    if head >> 27 != _ALL_CALL_FORMAT:
+        aircraft.squittered = max(aircraft.squittered, time)
     hearer = _seat(aircraft, receiver)
     is_seated = hearer.receiver == receiver and hearer.time > time - _AT_ONCE_S
     if is_seated and hearer.connection != connection:
@@ -87,15 +91,23 @@ def is_likely(aircraft: Followed) -> bool:
 
 @inner
 def describe(aircraft: Followed, sites: Array, listing: NoFix) -> None:
-    listing.aircraft, listing.callsign = aircraft.key - 1, aircraft.callsign
+    describe_last_fix(aircraft, listing)
     listing.since, listing.time = aircraft.since, max(aircraft.heard, aircraft.placed)
-    listing.fix_time, listing.altitude_m = aircraft.fix_time, aircraft.altitude_m
-    listing.route_lat, listing.route_lon = aircraft.lat, aircraft.lon
-    listing.lat_per_s, listing.lon_per_s = aircraft.lat_per_s, aircraft.lon_per_s
     listing.route_true_lat, listing.route_true_lon, listing.witnesses = _heard(aircraft, sites)
-    listing.regained, listing.corroborated = not aircraft.listed, aircraft.corroborated
+    listing.regained, listing.altitude_m = not aircraft.listed, aircraft.altitude_m
     listing.lost_there = aircraft.since < aircraft.fix_time + _FRESH_FIX_S
     listing.again = aircraft.recovered
+    silent_from = max(aircraft.placed + _TRAILS_S, aircraft.since)
+    listing.adsb_off = aircraft.listed and aircraft.squittered < silent_from
+
+
+@inner
+def describe_last_fix(aircraft: Followed, listing: NoFix) -> None:
+    listing.aircraft, listing.callsign = aircraft.key - 1, aircraft.callsign
+    listing.fix_time, listing.fix_altitude_m = aircraft.fix_time, aircraft.last_altitude_m
+    listing.route_lat, listing.route_lon = aircraft.lat, aircraft.lon
+    listing.lat_per_s, listing.lon_per_s = aircraft.lat_per_s, aircraft.lon_per_s
+    listing.corroborated = aircraft.corroborated
 
 
 @inner
@@ -123,7 +135,7 @@ def _seat(aircraft: Followed, receiver: int) -> Hearer:
 @inner
 def _read(aircraft: Followed, head: int, body: int, receiver: int) -> float:
     """Note any altitude or callsign. Returns the frame's weight as evidence."""
-    if head >> 27 == 11:
+    if head >> 27 == _ALL_CALL_FORMAT:
         return _ALL_CALL
     type_code = cpr.type_code(body)
     if type_code == 0 or (9 <= type_code <= 22 and type_code != 19):

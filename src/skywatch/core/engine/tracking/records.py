@@ -4,7 +4,18 @@ from typing import Annotated, Final, NamedTuple
 
 from skywatch.base.cache import LINE
 from skywatch.base.jit import Array
-from skywatch.base.rows import Float32, Float64, Int16, Int32, Int64, Row, Rows, UInt16, dtype_of
+from skywatch.base.rows import (
+    Float32,
+    Float64,
+    Int16,
+    Int32,
+    Int64,
+    Row,
+    Rows,
+    UInt8,
+    UInt16,
+    dtype_of,
+)
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.judging.timing.mirror import Layout
 from skywatch.core.engine.judging.timing.ranges import Range
@@ -12,6 +23,8 @@ from skywatch.core.engine.sequencing.records import Vote
 from skywatch.core.engine.tracking.flight import Flight
 
 MOST_HEARERS: Final = 8
+UNCHECKED: Final = 1
+CLEAN: Final = 2
 MOST_COPIES: Final = 10
 """Of one frame; the first to arrive are used."""
 MOST_OPEN_FRAMES: Final = 24
@@ -27,6 +40,18 @@ class Hearer(Row):
     connection: UInt16  # the one whose frames count, since each of its connections brings them all
 
 
+class Figure(Row):
+    """An aircraft's NIC or its NACp, and any poll on whether that has changed."""
+
+    since: Float64  # when it came to have its grade
+    polled: Float64  # when the poll opened; 0 if none is open
+    receivers: Annotated[Rows[Int32], MOST_HEARERS]
+    grades: Annotated[Rows[UInt8], MOST_HEARERS]  # the latest that each of those gave
+    voters: UInt8
+    grade: UInt8
+    was_good: bool  # at some time in this flight
+
+
 class Followed(Row):
     """A row of a hash table. A position needs only its first cache line."""
 
@@ -40,11 +65,12 @@ class Followed(Row):
     lon: Float32
     census: Int32  # the last that counted it
     evidence: Float32  # of having no fix
-    believed: bool  # that place is its own claim
+    belief: UInt8  # CLEAN or UNCHECKED if that place is its own claim, else 0
     corroborated: bool  # two receivers have heard it
     listed: bool  # as having no fix, and it has sent no position since
     recovered: bool  # it has been listed before
     suspect: bool  # its last verdict named an incident
+    usual_nic: UInt8  # a position with this grade says nothing new; UNGRADED if any may
     last_altitude_m: Int16  # at `fix_time`; 0 if it gave none
     census_time: Float64  # `fix_time`, `lat` and `lon` as the last census found them
     census_lat: Float32
@@ -54,10 +80,18 @@ class Followed(Row):
     since: Float64  # when it began to give no position
     heard: Float64  # when it sent the last frame that was evidence
     told: Float64  # and the last that it was listed for
+    squittered: Float64  # and the last that was ADS-B
     heard_s: Float32  # for how long it has been heard since, with no position
     altitude_m: Float32
     hearers: Annotated[Rows[Hearer], MOST_HEARERS]
     votes: Annotated[Rows[Vote], 6]
+    nic: Figure
+    nacp: Figure
+    resumed: Float64  # when it began to give positions, after a silence or a loss of its fix
+    degraded_since: Float64
+    degraded_told: Float64  # the time of its last such listing
+    degraded: bool
+    witnesses: UInt8  # as in its last verdict, but kept up only while it has no `usual_nic`
 
 
 FOLLOWED = dtype_of(Followed, padded_to=LINE)

@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from skywatch.base.cache import prefetch
+from skywatch.base.geo import to_lat_lon
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.records import join
 from skywatch.base.rows import Rows
@@ -14,13 +15,14 @@ from skywatch.core.engine.judging.timing.ranges import HIGHEST_M
 from skywatch.core.engine.outcome import FIXED, NO_FIX, Fixed, NoFix, Outcome, Verdict, VerdictRow
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.context import Feed
-from skywatch.core.engine.tracking import no_fix
+from skywatch.core.engine.tracking import degraded, no_fix
 from skywatch.core.engine.tracking.gathering import pressure_altitude_m
 from skywatch.core.engine.tracking.pursuits import Pursuits
-from skywatch.core.engine.tracking.records import FOLLOWED, TIMED, Followed, Timed
+from skywatch.core.engine.tracking.records import CLEAN, FOLLOWED, TIMED, UNCHECKED, Followed, Timed
 from skywatch.core.engine.tracking.table import Table, key_of
 from skywatch.core.intake.clock import clock_seconds
-from skywatch.core.intake.frames import has_position
+from skywatch.core.intake.fixes import UNPLACED_S
+from skywatch.core.intake.frames import UNGRADED, grade_of_nacp, has_position
 from skywatch.core.intake.keyed import find, home_of
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, Batch
 
@@ -46,6 +48,7 @@ class _Tick(NamedTuple):
 
 class _Output(NamedTuple):
     no_fix: Rows[NoFix]
+    degraded: Rows[NoFix]
     fixed: Rows[Fixed]
     timed: Rows[Timed]
 
@@ -56,17 +59,17 @@ class Tracker:
 
     def tick(
         self, batch: Batch, tick: Tick, judged: Output, roster: Roster
-    ) -> tuple[Array, Array, Array]:
-        """The tick's NO_FIX, FIXED and TRACK_POINT rows. It also places suspects in `judged`."""
+    ) -> tuple[Array, Array, Array, Array]:
+        """Returns an outcome's `no_fix`, `degraded`, `fixed` and `tracks`.
+
+        It also places suspects in `judged`.
+        """
         verdicts = np.asarray(judged.verdicts)[: judged.counts["verdicts"][0]]
         has_suspects = _take_verdicts(self.followed.rows, verdicts)
-        listings, census, timed = self._take(batch, _Tick(tick.now, tick.sites, tick.feeds))
+        unplaced, poor, census, timed = self._take(batch, _Tick(tick.now, tick.sites, tick.feeds))
         if not has_suspects:
-            return (
-                listings,
-                census,
-                self.pursuits.tick(timed, verdicts[:0], self.followed.rows, roster, tick),
-            )
+            points = self.pursuits.tick(timed, verdicts[:0], self.followed.rows, roster, tick)
+            return unplaced, poor, census, points
         changes = np.asarray(judged.changes)[: judged.counts["changes"][0]]
         alerted = changes["verdict"]  # each alert has its own copy
         rows = np.flatnonzero((verdicts["verdict"] == Verdict.SUSPECT.value) & ~verdicts["late"])
@@ -76,7 +79,7 @@ class Tracker:
         verdicts.put(rows, suspects[: len(rows)])
         if len(alerts):
             alerted[alerts] = suspects[len(rows) :]
-        return listings, census, points
+        return unplaced, poor, census, points
 
     def defer_to(self, told: Outcome) -> None:
         """Repeat none of another engine's points, and date and place each loss as it did."""
@@ -89,14 +92,17 @@ class Tracker:
             stands = rows["placed"][own] <= listings["time"][theirs]
             for field, listed in _LOSS.items():
                 rows[field][own[stands]] = listings[listed][theirs[stands]]
+        if len(listings := told.degraded[~told.degraded["regained"]]):
+            rows, (own, theirs) = self.followed.rows, self.followed.match(listings["aircraft"])
+            degraded.defer_to(rows, own, listings["since"][theirs])
 
     def _take(self, batch: Batch, tick: _Tick) -> list[Array]:
-        table, kinds = self.followed, (NO_FIX, FIXED, TIMED)
+        table, kinds = self.followed, (NO_FIX, NO_FIX, FIXED, TIMED)
         found: list[list[Array]] = [[] for _ in kinds]
         for copies, are_positions in ((batch.receptions, True), (batch.unplaced, False)):
             while len(copies):
                 table.make_room(tick.now)
-                out = [np.zeros(len(copies), kind) for kind in kinds]
+                out = [np.empty(len(copies), kind) for kind in kinds]
                 done, counts, table.room = _take_copies(
                     table.rows, table.room, copies, are_positions, tick, _Output(*out)
                 )
@@ -109,12 +115,12 @@ class Tracker:
 @kernel
 def _take_copies(
     table: Array, room: int, copies: Array, are_positions: bool, tick: _Tick, out: _Output
-) -> tuple[int, tuple[int, int, int], int]:
+) -> tuple[int, tuple[int, int, int, int], int]:
     """Until the table is full. Returns the copies taken, each output's rows, and the room left."""
-    listed, counted, timed, census = 0, 0, 0, int(tick.now / CENSUS_S)
+    listed, poor, counted, timed, census = 0, 0, 0, 0, int(tick.now / CENSUS_S)
     for row, copy in enumerate(copies):
         if not room:
-            return row, (listed, counted, timed), room
+            return row, (listed, poor, counted, timed), room
         prefetch(table[home_of(table, key_of(copies[min(row + 16, len(copies) - 1)].head))], 0, 1)
         if copy.flags & (BACKLOG | HEARSAY | EXCESS) or copy.receiver >= len(tick.feeds):
             continue
@@ -132,11 +138,19 @@ def _take_copies(
         aircraft.corroborated |= feed.first_row != aircraft.first_receiver
         head, body = int(np.int64(copy.head)), int(np.int64(copy.body))
         if are_positions and has_position(body):
+            if degraded.take_position(aircraft, body, copy.receiver, time):
+                degraded.describe(aircraft, out.degraded[poor])
+                poor += 1
             has_news = no_fix.take_position(aircraft, copy.receiver, time)
-            if aircraft.census != census and aircraft.believed and aircraft.corroborated:
-                _count(aircraft, census, out.fixed[counted])
+            if aircraft.census != census and aircraft.belief and aircraft.corroborated:
+                _count(aircraft, census, tick.sites[copy.receiver], out.fixed[counted])
                 counted += 1
         else:
+            grade = grade_of_nacp(body) if head >> 31 else UNGRADED
+            if grade != UNGRADED:
+                degraded.take_nacp(aircraft, grade, copy.receiver, time)
+                if time < aircraft.placed + UNPLACED_S:  # so it was passed on for that alone
+                    continue
             has_news = no_fix.take_other(aircraft, head, body, copy.receiver, copy.connection, time)
         if has_news:
             no_fix.describe(aircraft, tick.sites, out.no_fix[listed])
@@ -144,7 +158,7 @@ def _take_copies(
         if copy.flags & CLOCKED and (aircraft.suspect or no_fix.is_likely(aircraft)):
             _note_timed(aircraft, copy, time, out.timed[timed])
             timed += 1
-    return len(copies), (listed, counted, timed), room
+    return len(copies), (listed, poor, counted, timed), room
 
 
 @kernel
@@ -158,6 +172,8 @@ def _take_verdicts(table: Array, verdicts: Rows[VerdictRow]) -> bool:
         if not is_current or not aircraft.key:
             continue
         aircraft.suspect = verdict.incident != 0
+        if aircraft.usual_nic == UNGRADED:
+            aircraft.witnesses = verdict.witnesses
         if aircraft.listed:
             continue
         aircraft.callsign = int(np.int64(verdict.callsign)) or aircraft.callsign
@@ -170,7 +186,8 @@ def _take_verdicts(table: Array, verdicts: Rows[VerdictRow]) -> bool:
             aircraft.lat, aircraft.lon, aircraft.fix_time = lat, lon, verdict.time
             altitude_m = pressure_altitude_m(verdict.head, int(np.int64(verdict.body)))
             aircraft.last_altitude_m = int(altitude_m) if altitude_m < HIGHEST_M else 0
-        aircraft.believed = is_believed and aircraft.fix_time > 0.0
+        aircraft.belief = CLEAN if verdict.verdict == Verdict.CLEAN.value else UNCHECKED
+        aircraft.belief *= is_believed and aircraft.fix_time > 0.0
     return has_suspects
 
 
@@ -183,9 +200,11 @@ def _note_timed(aircraft: Followed, copy: Record, time: float, timed: Timed) -> 
 
 
 @inner
-def _count(aircraft: Followed, census: int, fixed: Fixed) -> None:
+def _count(aircraft: Followed, census: int, site: Record, fixed: Fixed) -> None:
     """Also note how it has moved since the last census."""
     fixed.aircraft, fixed.lat, fixed.lon = aircraft.key - 1, aircraft.lat, aircraft.lon
+    fixed.altitude_m, fixed.clean = aircraft.last_altitude_m, aircraft.belief == CLEAN
+    fixed.heard_lat, fixed.heard_lon = to_lat_lon((site.x, site.y, site.z))
     flown_s = aircraft.fix_time - aircraft.census_time
     if aircraft.census and flown_s > 1.0:
         aircraft.lat_per_s = (aircraft.lat - aircraft.census_lat) / flown_s
