@@ -7,6 +7,7 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record
 from skywatch.testbed.simulator.scenario import Mishap
+from skywatch.testbed.simulator.squitter import POOR_CODES
 
 _Effect = Literal["adsb_off", "no_fix", "spoofed", "degraded"]
 _EFFECTS: Final[tuple[_Effect, ...]] = "adsb_off", "no_fix", "spoofed", "degraded"
@@ -64,7 +65,10 @@ def _effects_at(flights: Array, time_s: float) -> Array:
         for since, until in zip(_EDGES[::2], _EDGES[1::2], strict=True)
     )
     no_fix |= troubled & ~spoofed & (flights["mishap"] == Mishap.LOST_FIX)
-    degraded |= troubled & (flights["mishap"] == Mishap.INERTIAL)
+    has_good_nic = ~np.isin(flights["type_code"], POOR_CODES)
+    nic_falls = has_good_nic & (flights["degraded_code"] != flights["type_code"])
+    degraded &= nic_falls | (flights["degraded_nacp"] != flights["nacp"])
+    degraded |= troubled & has_good_nic & (flights["mishap"] == Mishap.INERTIAL)
     return np.select([off, no_fix, spoofed, degraded], range(len(_EFFECTS)), _UNHARMED)
 
 

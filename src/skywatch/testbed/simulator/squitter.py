@@ -11,6 +11,8 @@ from skywatch.base.jit import Array, Record, inner, kernel
 
 DF17, DF18, ALL_CALL = 0x8D, 0x90, 0x5D
 STATUS, TARGET_STATE = 0xF8_2100_0200_49B8, 0xEA_4288_6001_5F88
+POOR_CODES = range(13, 19)
+"""The type codes of positions with a NIC under 7."""
 USUAL_NACP = 15
 """A reserved value. It stands for the NACp that those two have, which is 9 and 10."""
 FOOT_M = 0.3048

@@ -11,7 +11,7 @@ from skywatch.testbed.simulator.chatter import MOST_IN_A_BEAT
 from skywatch.testbed.simulator.earth import apart_m, east_north_m, shifted, towards
 from skywatch.testbed.simulator.flight import FLIGHT, MESSAGE, Craft, join_routes, transmit
 from skywatch.testbed.simulator.scenario import Scenario
-from skywatch.testbed.simulator.squitter import DF17, DF18, USUAL_NACP
+from skywatch.testbed.simulator.squitter import DF17, DF18, POOR_CODES, USUAL_NACP
 from skywatch.testbed.simulator.world import World
 
 
@@ -135,7 +135,7 @@ def _rate(rng: np.random.Generator, flights: Array, poor_share: float) -> None:
     """The figures that each gives when its fix is poor: a low NIC, a low NACp, or both."""
     count = len(flights)
     shows = rng.choice(3, count, p=[0.25, 0.25, 0.5])
-    poor_code, poor_nacp = rng.integers(13, 19, count), rng.integers(0, 8, count)
+    poor_code, poor_nacp = rng.choice(POOR_CODES, count), rng.integers(0, 8, count)
     flights["degraded_code"] = np.where(shows == 1, flights["type_code"], poor_code)
     flights["degraded_nacp"] = np.where(shows == 0, USUAL_NACP, poor_nacp)
     is_old = rng.random(count) < poor_share
