@@ -394,7 +394,7 @@ def test_a_sample_keeps_to_its_engines_though_an_upgrade_was_undone(run, monkeyp
     )
 
     async def story(rig):
-        await asyncio.sleep(32)
+        await asyncio.sleep(44)  # some ticks have no verdicts, so the last engine needs a few
         rig.pipeline.kill()
         for engine in "45":
             drawn = await sample(rig.history(), [1], 1000, {engine})

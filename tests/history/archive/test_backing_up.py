@@ -47,8 +47,8 @@ def flip_a_bit(folder):
 
 async def thin(rig):
     await asyncio.sleep(200)
-    rig.let_days_pass(3)
     rig.registry.apply(Change(settings=Settings(retention_days=1)))
+    rig.let_days_pass(3)
     await asyncio.sleep(100)
 
 
