@@ -20,7 +20,8 @@ from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Change, Registry
 from skywatch.offline.files.writer import table_writer
 from skywatch.testbed.bench.faults import Harm
-from skywatch.testbed.bench.plan import LATE, LINGER_S, Part, Plan, frame_keys
+from skywatch.testbed.bench.plan import LATE, LINGER_S, LONGEST_BACKLOG_S, Part, Plan, frame_keys
+from skywatch.testbed.bench.spreads import DEADLINE_S
 from skywatch.testbed.simulator.scenario import Scenario
 from skywatch.testbed.simulator.world import WORLDWIDE
 
@@ -49,7 +50,7 @@ _VERDICTS = pa.schema(
 _ALERTS = pa.schema(
     {
         **dict.fromkeys(("operator", "seq"), pa.int64()),
-        **dict.fromkeys(("incident", "state", "aircraft", "verdict_id"), pa.string()),
+        **dict.fromkeys(("incident", "state", "aircraft", "verdict_id", "confidence"), pa.string()),
         "arrived": pa.float64(),
     }
 )
@@ -67,9 +68,17 @@ class _Notes:
         self._verdicts: list[tuple[int, float, _Verdict]] = []
         self.alerts: list[dict[str, object]] = []
         self.statuses: list[dict[str, object]] = []
+        self._last_busy = 0.0  # when a stream last brought verdicts, or said that some were missing
+
+    def done_at(self, end: float) -> float:
+        """When to stop listening to a load with this end. A verdict in a backlog is not lost."""
+        least = end + LINGER_S
+        return min(max(least, self._last_busy + DEADLINE_S), least + LONGEST_BACKLOG_S)
 
     def hear_verdicts(self, operator: int, event: Event) -> None:
         now = time.time()
+        if event.kind in ("verdicts", "late") or (event.kind == "status" and event.data["delayed"]):
+            self._last_busy = now
         if event.kind in ("verdicts", "late"):
             self._verdicts += [
                 (operator, now, verdict)
@@ -171,7 +180,7 @@ async def run_clients(
         if plan.fault and plan.fault.harm is Harm.RECONNECT:
             await listen_until(lambda: plan.harmed[0])
             await asyncio.sleep(plan.harmed[1] - time.time())
-        await listen_until(lambda: plan.end + LINGER_S)
+        await listen_until(lambda: notes.done_at(plan.end))
         notes.flush(write)
     plan.write("alerts", name, pa.Table.from_pylist(notes.alerts, _ALERTS))
     plan.write("statuses", name, pa.Table.from_pylist(notes.statuses, _STATUSES))

@@ -21,7 +21,9 @@ from skywatch.testbed.simulator.simulation import DRAIN_S
 TIMED_MESSAGES: Final = 500_000
 """About this many are followed from transmission to verdict: all those of some of the aircraft."""
 LINGER_S: Final = DRAIN_S + 5.0
-"""How long clients go on listening after the last message."""
+"""How long clients go on listening after the last message, at least."""
+LONGEST_BACKLOG_S: Final = 300.0
+"""And how much longer they wait for a cluster that is still behind."""
 
 LATE: Final = 0
 """In the `seq` column, for a late verdict."""

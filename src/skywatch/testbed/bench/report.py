@@ -4,6 +4,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from scipy.special import gammaincinv
 
 from skywatch.base.jit import Array
 from skywatch.testbed.bench.cost import (
@@ -21,6 +22,11 @@ from skywatch.testbed.bench.waits import FEED_DELAY_S, Columns, Waits, onset_wai
 
 AFTER_FAILURE_S: Final = 20.0
 GROSS_M: Final = 100_000.0
+FALSE_AN_HOUR: Final = 1e-3
+"""The ceiling on false incidents, for each flight-hour."""
+
+_BY_CHANCE: Final = 0.01  # that a run which is just at the ceiling is said to be over it
+_MESSAGES_AN_HOUR: Final = 7200
 
 
 class Failure(NamedTuple):
@@ -40,6 +46,10 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
     told = within(statuses["arrived"], plan.measured_from, plan.end)
     periods = _periods(plan, waits.time[owed], waits.wait_s[owed], usage, statuses)
     _keep_doubts(plan, waits, owed & (waits.wait_s > DEADLINE_S) | waits.twice)
+    honest_hours = (waits.sent["episode"] < 0).sum() * plan.one_in / _MESSAGES_AN_HOUR
+    detection = _detection(sent, waits, measured, alerts)
+    detection |= false_incidents(sent, alerts, float(honest_hours))
+    last_verdict = float(verdicts["arrived"].max(initial=plan.end))
     result = {
         "onset_to_alert_s": alerting(onset_waits_s),
         "load": (load := _load(plan)),
@@ -60,8 +70,9 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
         "delayed_share": share(statuses["delayed"][told]),
         "partial_share": share(statuses["partial"][told].astype(bool)),
         "lag_s": spread(statuses["lag_s"][told]),
-        "detection": _detection(sent, waits, measured, alerts),
-        "wrong": _wrong(waits, stranded, verdicts, alerts),
+        "last_verdict_after_end_s": round(last_verdict - plan.end, 1),
+        "detection": detection,
+        "wrong": _wrong(waits, stranded, verdicts, alerts) | wrong_incidents(detection),
         "cost": cost(plan, usage),
         "bytes_a_reception": traffic(plan, load["receptions_per_s"]),
         "periods": periods,
@@ -133,6 +144,28 @@ def _detection(sent: Columns, waits: Waits, measured: Array, alerts: Columns) ->
         "spoofed_aircraft": len(spoofed),
         "spoofed_alerted": len(spoofed & alerted),
         "honest_alerted": len(alerted - spoofed),
+    }
+
+
+def false_incidents(sent: Columns, alerts: Columns, honest_hours: float) -> Figures:
+    """Counts the incidents of aircraft that were never spoofed, however many operators got each."""
+    spoofed = np.unique(sent["aircraft"][sent["episode"] >= 0])
+    false = ~np.isin([int(aircraft, 16) for aircraft in alerts["aircraft"]], spoofed)
+    confirmed = false & (alerts["confidence"] == "confirmed")
+    return {
+        "honest_flight_hours": round(honest_hours, 2),
+        "false_incidents": len(set(alerts["incident"][false])),
+        "false_and_confirmed": len(set(alerts["incident"][confirmed])),
+    }
+
+
+def wrong_incidents(found: Figures) -> Figures:
+    """Of `false_incidents`: the confirmed ones, and all if they are clearly over the ceiling."""
+    count, allowed = found["false_incidents"], FALSE_AN_HOUR * found["honest_flight_hours"]
+    is_over = count > 0 and gammaincinv(count, _BY_CHANCE) > allowed
+    return {
+        "false_incidents_confirmed": found["false_and_confirmed"],
+        "false_incidents_over_ceiling": count if is_over else 0,
     }
 
 
