@@ -12,6 +12,7 @@ import os
 import subprocess
 import sys
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -51,19 +52,20 @@ _COLUMNS = (
 )
 
 
-def _seeds(first: int, count: int, jobs: int = 1) -> list[object]:
+def seeds(first: int, count: int, jobs: int = 1) -> list[object]:
+    """The options that run so many seeds."""
     return ["--seeds", first, first + count - 1, "--jobs", jobs]
 
 
 def commands(recording: Path, folder: Path, seed: int) -> dict[str, list[object]]:
     """All but real timing, the slowest first."""
     wanted: dict[str, list[object]] = {
-        "fingerprint-odds": ["-m", "benchmarks.fingerprint_odds", *_seeds(seed, 2, 2)],
+        "fingerprint-odds": ["-m", "benchmarks.fingerprint_odds", *seeds(seed, 2, 2)],
         "tracks-real": ["benchmarks/tracks.py", "--real", recording],
     }
     for name, count in _WORLDS.items():
-        seeds = _seeds(seed, count, 3 if name in _LONG_WORLDS else 1)
-        wanted[name] = ["benchmarks/detection.py", name, *seeds, "--json", folder / f"{name}.json"]
+        chosen = seeds(seed, count, 3 if name in _LONG_WORLDS else 1)
+        wanted[name] = ["benchmarks/detection.py", name, *chosen, "--json", folder / f"{name}.json"]
     for name, options in _SECOND_LOOKS.items():
         world = seed, seed + 2, "receivers=100", "aircraft=400"
         wanted[f"second-look-{name}"] = ["benchmarks/second_look.py", *world, *options]
@@ -72,10 +74,10 @@ def commands(recording: Path, folder: Path, seed: int) -> dict[str, list[object]
     return wanted | {"survey": ["benchmarks/survey.py", "careless", "--seeds", seed, seed]}
 
 
-def summary(folder: Path) -> Table:
+def summary(folder: Path, names: Iterable[str]) -> Table:
     """`forgers` is an attack, so the total of honest worlds leaves it out."""
     rows = {}
-    for name in _WORLDS:
+    for name in names:
         found = json.loads((folder / f"{name}.json").read_text())[name]
         rows[name] = found["incidents"] | found["honest"] | found["clean"]
         rows[name] |= found["all_episodes"].get("all", {})
@@ -103,14 +105,14 @@ def main(recording: Path, folder: Path, seed: int, jobs: int) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     recording = recording.resolve()
     # It fills every core by itself, and compiles the engine for the rest.
-    run("real-timing", ["benchmarks/real_timing.py", recording, *_seeds(seed, _REAL_SEEDS, jobs)])
+    run("real-timing", ["benchmarks/real_timing.py", recording, *seeds(seed, _REAL_SEEDS, jobs)])
     wanted = commands(recording, folder.resolve(), seed)
     with ThreadPoolExecutor(jobs) as workers:
         runs = [workers.submit(run, *each) for each in wanted.items()]
     for each in runs:  # only now, so that one failure costs no other report
         each.result()
     with (folder / "summary.txt").open("w") as out:
-        Console(file=out, width=240).print(summary(folder))
+        Console(file=out, width=240).print(summary(folder, _WORLDS))
     used = os.times()
     click.echo(f"{(used.children_user + used.children_system) / 60:.0f} core-minutes in all")
 
