@@ -38,9 +38,11 @@ class Gap(msgspec.Struct, frozen=True, kw_only=True):
     area_km2: float
     below_ft: int | None  # nothing is lost from here up; None if some is at every level
     probes: dict[int, int]  # some of its cells, and the highest band that each has lost
+    worst: "Gap | None" = None  # its largest extent and its highest level before this notice
 
     def told(self) -> dict[str, Any]:
-        return {name: getattr(self, name) for name in self.__struct_fields__ if name != "probes"}
+        shown = (name for name in self.__struct_fields__ if name not in ("probes", "worst"))
+        return {name: getattr(self, name) for name in shown}
 
 
 class GapNotice(msgspec.Struct, frozen=True):

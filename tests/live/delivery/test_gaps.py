@@ -1,3 +1,5 @@
+import msgspec
+
 from skywatch.core.coverage.grades import USUAL_S
 from skywatch.live.delivery.gaps import Gaps
 from skywatch.live.delivery.region_cells import RegionCells
@@ -74,3 +76,15 @@ def test_a_gap_that_has_left_the_region_is_not_called_restored():
     watch.operators = [operator("west", 0, 44, 10, 46)]
     (ended,) = watch.after(beyond(200, *WEST))
     assert ended["ending"] == "lapsed"
+
+
+def test_a_gap_that_is_restored_in_stages_ends_as_it_was_at_its_worst():
+    watch = Watch(OPERATORS[:1])
+    watch.after(beyond(200, *WEST))
+    (worst,) = watch.after(NOBODY)
+    for km in 330, 200:
+        (last,) = watch.after(beyond(km, *WEST))
+        watch.gaps = msgspec.msgpack.decode(msgspec.msgpack.encode(watch.gaps), type=Gaps)
+    (ended,) = watch.after(EVERYONE)
+    assert last["below_ft"] and last["area_km2"] < worst["area_km2"] / 4
+    assert ended == worst | {"seq": 5, "state": "ended", "ending": "restored"}

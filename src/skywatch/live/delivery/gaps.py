@@ -2,7 +2,7 @@
 
 A gap is told when it opens, when it has doubled, halved or spread beyond its circle, and when it
 ends. It is called restored only once its own cells are heard again, so neither a calibrator that
-forgets what was lost nor a change of regions can restore it.
+forgets what was lost nor a change of regions can restore it. It is then told as it was at its worst.
 """
 
 from collections.abc import Iterable, Iterator
@@ -79,11 +79,13 @@ def _changes(whole: Coverage, own: Coverage, places: Array, told: list[Gap]) -> 
         ended = replace(gap, state="ended", issued=own.time)
         if members.sum() < fewest and _blind_share(own, gap) <= _STILL_BLIND:
             is_heard = _blind_share(whole, gap) <= _STILL_BLIND
-            yield replace(ended, ending="restored" if is_heard else "lapsed")
+            restored = replace(_at_worst(ended), ending="restored")
+            yield restored if is_heard else replace(ended, ending="lapsed")
         elif not members.any() and own.time > gap.issued + USUAL_S:
             yield replace(ended, ending="lapsed")
         elif (rows := lost[members & free]).size:
             now = replace(_gap(own, places, rows), gap=gap.gap, state="updated", since=gap.since)
+            now = replace(now, worst=_at_worst(gap))
             untold = length(points(places[rows]) - points([(gap.lat, gap.lon)])) > gap.radius_km
             has_spread = untold.sum() >= _OUTSIDE * len(rows) + fewest
             if has_spread or now.area_km2 >= 2 * gap.area_km2 or _top(now) > _top(gap):
@@ -114,6 +116,14 @@ def _blind_share(own: Coverage, gap: Gap) -> float:
 
 def _top(gap: Gap) -> float:
     return gap.below_ft or np.inf
+
+
+def _at_worst(gap: Gap) -> Gap:
+    """Returns it with the largest extent and the highest level that it has been told to have."""
+    told = gap, gap.worst or gap
+    largest = max(told, key=lambda each: each.area_km2)
+    extent = {name: getattr(largest, name) for name in ("lat", "lon", "radius_km", "area_km2")}
+    return replace(gap, **extent, below_ft=max(told, key=_top).below_ft, probes={}, worst=None)
 
 
 def _gap(own: Coverage, places: Array, rows: Array) -> Gap:
