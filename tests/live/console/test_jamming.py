@@ -2,12 +2,13 @@
 
 import time
 
+import pytest
 from msgspec.structs import replace
 from playwright.async_api import expect
 
 from tests.live.console.browser import fly, lone, say
-from tests.live.delivery.outcomes import EAST, WEST, change, lost, verdict
-from tests.live.delivery.test_area_events import ring
+from tests.live.delivery.outcomes import WEST, change, lost, verdict
+from tests.live.delivery.test_area_events import AIRPORT, ring
 from tests.live.gateway.test_no_fix import jam
 
 
@@ -83,32 +84,48 @@ async def test_an_event_that_keeps_growing_stays_acknowledged(opened):
     assert await page.title() == "Skywatch"
 
 
-async def test_an_aircraft_that_is_sent_away_from_its_events_place_alarms_by_itself(opened):
+async def test_an_events_mark_covers_its_own_victims_however_they_change(opened):
     rig, page = opened
     await say(rig, *ring(12, "opened"))
-    first, second, *_ = ring(12, "updated")
-    await say(rig, replace(first, renewed=time.time()))
     await page.goto("/#token=west")
     await page.get_by_role("button", name="Acknowledge").click()
-    await expect(page).to_have_title("Skywatch")
-    await say(rig, replace(second, lat=EAST[0], lon=EAST[1], callsign="FIN7", renewed=time.time()))
-    await expect(page.locator("#news a")).to_have_text(["FIN7"])
+    await expect(page.locator("article")).to_contain_text("No more in this region since.")
+    await say(rig, *(replace(each, renewed=time.time()) for each in ring(12, "updated")))
+    await say(rig, replace(change(99, "opened", WEST, at=AIRPORT), callsign="FIN7"))
+    await expect(page.locator("article")).to_contain_text("1 more since: FIN7")
+    assert await page.title() == "Skywatch"
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page.locator("article")).to_contain_text("No more in this region since.")
 
 
-async def test_a_spoof_off_an_acknowledged_drags_bearing_alarms_by_itself(opened):
-    def dragged(changes):
-        return [replace(each, true_radius_km=0.3) for each in changes]
-
+async def test_aircraft_that_join_by_losing_their_fix_are_counted(opened):
     rig, page = opened
-    await say(rig, *dragged(ring(12, "opened", at=lambda at: (at[0] + 0.02, at[1]))))
+    jam(rig)
+    await page.goto("/#token=west")
+    await expect(page.locator("article")).to_contain_text("20 aircraft")
+    path = f"/v1/area-events/{(await page.locator('#news a').get_attribute('href'))[7:]}/aircraft"
+    while len((await (await rig.gateways[0].get(path)).json()).get("aircraft", ())) < 20:
+        await page.wait_for_timeout(200)
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page.locator("article")).to_contain_text("No more in this region since.")
+    jam(rig, 7, first=0x900)
+    await expect(page.locator("article")).to_contain_text("7 more since: 000900")
+
+
+@pytest.mark.parametrize(("renewal", "words"), [("grew", "doubled"), ("resumed", "resumed")])
+async def test_an_event_whose_mark_has_lapsed_alarms_though_its_aircraft_are_marked(
+    opened, renewal, words
+):
+    rig, page = opened
+    await say(rig, *ring(12, "opened"))
     await page.goto("/#token=west")
     await page.get_by_role("button", name="Acknowledge").click()
-    await expect(page).to_have_title("Skywatch")
-    alike = change(98, "opened", WEST, at=(WEST[0] + 0.01, WEST[1]))
-    stray = change(99, "opened", WEST, at=(WEST[0], WEST[1] + 0.03))
-    await say(rig, *dragged([alike, replace(stray, callsign="FIN7")]))
-    await expect(page.locator("article")).to_contain_text("2 more since")
-    await expect(page.locator("#news a")).to_have_text(["FIN7"])
+    await expect(page.locator("article h3")).to_contain_text("acknowledged")
+    answer = await (await rig.gateways[0].get("/v1/area-events")).json()
+    answer["area_events"][0] |= {"mark": None, "lapsed_mark": "acknowledged", "renewal": renewal}
+    await page.route("**/v1/area-events", lambda route: route.fulfill(json=answer))
+    await expect(page.locator("#news a")).to_have_text([f"Spoofing has {words}: 12 aircraft"])
+    await expect(page.locator("article")).to_contain_text(f"Was acknowledged, then {words}.")
 
 
 async def test_an_events_page_lists_only_its_own_aircraft(opened):

@@ -1,6 +1,7 @@
 """What a volunteer was given, or has typed, is not lost or misread."""
 
 import asyncio
+import math
 import time
 
 import pytest
@@ -160,3 +161,63 @@ async def test_a_check_says_that_it_is_busy_and_shows_nothing_of_the_last(invite
     await page.route("**/v1/receiver", lambda _: None)
     await page.get_by_role("button", name="Check").click()
     await expect(page.locator("#status")).to_have_text("Checking…")
+
+
+async def test_neither_a_double_click_nor_adding_another_discards_the_key(invited):
+    rig, page = invited
+    await join(page)
+    key = await page.locator("#new-key").inner_text()
+    another = page.get_by_role("button", name="Add another")
+    await another.dispatch_event("click", {"detail": 2})
+    assert await shows_the_secrets(rig, page)
+    await another.click()
+    await expect(page.get_by_label("Latitude")).to_have_value("")
+    await page.locator("#earlier summary").click()
+    await expect(page.locator("#earlier").get_by_text(key)).to_be_visible()
+
+
+async def test_figures_are_read_as_people_write_them_or_else_refused(invited):
+    _, page = invited
+    script = """async ([name, ...given]) => {
+        const figures = await import("/console/figures.js");
+        try { return figures[name](...given); } catch (error) { return error.message; }
+    }"""
+    heights = {"1,200 ft": 365.8, "12.000 feet": 3657.6, "1 200 m": 1200, "1,200.5": 1200.5}
+    heights |= {"35 metres": 35, "35.123 m AMSL": 35.123, "-3,5 Meter": -3.5, "35 yards": None}
+    heights["1,200"] = "The height 1,200 can be read in two ways. Write 1200 m or 1.2 m."
+    latitudes = {"48.1 N": 48.1, "48.1°": 48.1, "S 48,1°": -48.1, "48.1° s": -48.1, "−48.1": -48.1}  # noqa: RUF001
+    latitudes |= dict.fromkeys(["48.1 E", "-48.1 S", "N 48.1 S", "48°06'N", "48.1, 11.5", "N", ""])
+    asked = {("metresIn", text): value for text, value in heights.items()}
+    asked |= {("degreesIn", text, "NS"): value for text, value in latitudes.items()}
+    asked["degreesIn", "11.5W", "EW"] = -11.5
+    for call, value in asked.items():
+        found = await page.evaluate(script, [*call])
+        assert math.isnan(found) if value is None else found == value, call
+
+
+@pytest.mark.parametrize("pasted", ["club.", "(https://sky.example/join#invitation=club)."])
+async def test_what_was_typed_outlasts_a_reload_and_secrets_are_taken_as_pasted(invited, pasted):
+    rig, page = invited
+    typed = {"Latitude": "48.1 N", "Longitude": "11.5° W", "Metres above": "1,200 ft"}
+    for label, text in (typed | {"Invitation": pasted}).items():
+        await page.get_by_label(label).fill(text)
+    await page.reload()
+    await expect(page.get_by_label("Metres above")).to_have_value("1,200 ft")
+    await page.get_by_role("button", name="Join").click()
+    uuid = await page.locator("#new-uuid").inner_text()
+    assert await sites(rig) == [(48.1, -11.5, 365.8)]
+    await page.goto("/receiver")
+    for text in f"{uuid};", f"uuid={uuid}", f"adsb,host,30004,beast_reduce_plus_out,uuid={uuid};":
+        await page.locator("#uuid").fill(text)
+        await page.get_by_role("button", name="Check").click()
+        await expect(page.locator("#status h2")).to_contain_text("is not being used")
+
+
+async def test_an_invitation_that_has_expired_says_so_and_enrols_nobody(opened):
+    rig, page = opened
+    await rig.edit(joining.invite("club", "", 1, time.time() - 1))
+    await page.goto(LINK)
+    await join(page)
+    await expect(page.locator("#outcome")).to_contain_text("expired")
+    await expect(page.get_by_label("Latitude")).to_have_value("47")
+    assert not await sites(rig)

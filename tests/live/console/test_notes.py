@@ -1,9 +1,13 @@
 """A note stays with its aircraft, and goes only when somebody means to replace it."""
 
+import time
+
 from playwright.async_api import expect
 
 from tests.live.console.browser import lone, say
 from tests.live.delivery.test_area_events import ring
+from tests.live.gateway.rig import bearer
+from tests.live.gateway.test_tokens import grant
 
 
 async def write(page, note, button="Save note"):
@@ -98,3 +102,56 @@ async def test_a_note_that_a_colleague_saves_at_the_last_moment_is_not_overwritt
     await expect(page.locator("#panel .problem")).to_contain_text("has just changed the note")
     await expect(page.get_by_label("Note")).to_have_value("mine")
     assert await saved(rig, alert) == ("acknowledged", "theirs")
+
+
+async def test_a_note_on_a_new_incident_leaves_it_alarming(opened):
+    rig, page = opened
+    await say(rig, alert := lone(callsign="FIN7"))
+    await page.goto(f"/#token=west&incident={alert.incident}")
+    await write(page, "please look at this")
+    await expect(page.locator(".note q")).to_have_text("please look at this")
+    await expect(page.locator("#news a")).to_have_text(["FIN7"])
+    assert await saved(rig, alert) == (None, "please look at this")
+
+
+async def test_a_note_leaves_a_mark_that_a_colleague_makes_while_its_question_is_open(opened):
+    async def dismiss_meanwhile(dialog):
+        marking = {"incidents": [alert.incident], "mark": "dismissed"}
+        await rig.gateways[1].post("/v1/marks", json=marking, headers=bearer("anna"))
+        await dialog.accept()
+
+    rig, page = opened
+    await grant(rig, "anna", "anna")
+    await say(rig, alert := lone())
+    await page.goto(f"/#token=west&incident={alert.incident}")
+    await write(page, "first", "Acknowledge")
+    await expect(page.locator(".note q")).to_have_text("first")
+    page.once("dialog", dismiss_meanwhile)
+    await write(page, "second")
+    await expect(page.locator(".note q")).to_have_text("second")
+    today = time.strftime("%Y-%m-", time.gmtime())
+    await expect(page.locator(".note")).to_contain_text(f"Marked dismissed by anna at {today}")
+
+
+async def test_a_draft_is_not_saved_by_a_button_that_it_is_not_beside(opened):
+    rig, page = opened
+    await say(rig, alert := lone())
+    await page.goto(f"/#token=west&incident={alert.incident}")
+    await page.get_by_label("Note").fill("half a tho")
+    await page.get_by_role("link", name="Now").click()
+    await page.locator("article").get_by_role("button", name="Acknowledge").click()
+    await expect(page.locator("article h3")).to_contain_text("acknowledged")
+    await page.locator("article h3 a").click()
+    await expect(page.get_by_label("Note")).to_have_value("half a tho")
+    assert await saved(rig, alert) == ("acknowledged", None)
+
+
+async def test_a_mark_that_waits_for_a_frozen_gateway_says_so_at_once(opened):
+    rig, page = opened
+    await say(rig, lone())
+    await page.route(f"{rig.gateways[0].make_url('/v1/marks')}", lambda _: None)
+    await page.goto("/#token=west")
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page.locator("article")).to_contain_text("Saving…")
+    await expect(page.locator("article h3")).to_contain_text("acknowledged")
+    await expect(page.locator("article")).not_to_contain_text("Saving…")

@@ -5,6 +5,7 @@ import re
 from playwright.async_api import expect
 
 from tests.live.delivery.outcomes import WEST
+from tests.live.gateway.test_no_fix import jam
 from tests.live.gateway.test_reports import count, jam_and_track
 
 
@@ -70,3 +71,17 @@ async def test_a_report_agrees_with_its_own_rows_and_its_events_page(opened):
     path = f"/v1/area-events/{await fact('Event')}/report"
     report = await (await rig.gateways[0].get(path)).json()
     assert report["until"] >= max(flight["until"] for flight in report["flights"])
+
+
+async def test_an_open_report_keeps_up_with_its_event_and_has_the_rows_of_its_file(opened):
+    rig, page = opened
+    jam_and_track(rig)
+    await page.goto("/#token=west")
+    await page.locator("#news a").click()
+    await page.get_by_role("button", name="Report").click()
+    await expect(page.locator("#report tbody tr")).to_have_count(20)
+    jam(rig, 5, first=0x900)
+    await expect(page.locator("#report tbody tr")).to_have_count(25)
+    async with page.expect_download() as saving:
+        await page.get_by_role("button", name="Save CSV").click()
+    assert len((await (await saving.value).path()).read_text().splitlines()) == 26

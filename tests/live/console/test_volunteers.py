@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter
 
+import pytest
 from playwright.async_api import expect
 
 from skywatch.cluster import edits, joining
@@ -12,6 +13,7 @@ from skywatch.live.ingest.enquiry import NodeState, ReceiverState
 from skywatch.live.learning.enquiry import Dossier
 from tests.live.console.browser import lone, say
 from tests.live.gateway.rig import WAIT_S
+from tests.live.gateway.test_tokens import grant
 
 
 async def test_a_volunteer_joins_mistypes_and_accepts_the_surveyed_site(opened, monkeypatch):
@@ -92,5 +94,38 @@ async def test_a_note_is_shown_as_text_and_a_reading_token_is_offered_no_change(
     await expect(page.locator(".note q")).to_have_text("<i>crew told</i>")
     await page.goto(f"/#token=wall&incident={incident.incident}")
     await expect(page.locator("#operator")).to_have_text("west · wall · read only")
-    await expect(page.locator(".note")).to_contain_text("Marked acknowledged")
+    await expect(page.locator(".note")).to_contain_text("a token with the role mark")
+    await expect(page.locator(".note q")).to_have_text("<i>crew told</i>")
     await expect(page.locator("#incident .actions, .note form")).to_have_count(0)
+
+
+@pytest.mark.parametrize(
+    ("finding", "words"),
+    [("too_few", "It has not been checked yet."), ("agrees", "Check its height, 1644 m above sea")],
+)
+async def test_what_has_not_been_checked_is_not_called_right(opened, monkeypatch, finding, words):
+    async def connected(_bus, row, _nodes):
+        return [NodeState("a", {row: ReceiverState("a")}, {})]
+
+    async def heard(_bus, _row):
+        return Dossier(finding=finding)
+
+    monkeypatch.setattr(volunteers, "ask_nodes", connected)
+    monkeypatch.setattr(volunteers, "ask_calibrator", heard)
+    (rig, page), site = opened, joining.Site(60, 24, 1644)
+    await rig.edit(joining.invite("club", "", 1, time.time() + 3600))
+    await rig.registry.edit(lambda it: joining.join(it, site, "uuid", "key", "club", time.time()))
+    await page.goto("/receiver")
+    await page.locator("#uuid").fill("key")
+    await page.keyboard.press("Enter")
+    await expect(page.locator("#status")).to_contain_text(words)
+
+
+async def test_a_console_whose_token_expires_is_signed_out_with_the_cause(opened):
+    rig, page = opened
+    await grant(rig, "brief", expires=time.time() + 3600)
+    await page.goto("/#token=brief")
+    await expect(page.locator("#operator")).to_have_text("west")
+    await grant(rig, "brief", expires=time.time())
+    await expect(page.locator("#refusal")).to_have_text("The token has expired.")
+    await expect(page.locator("#link")).to_have_text("Not live")

@@ -11,10 +11,12 @@ from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Notice
 from skywatch.formats.coverage import Gap, GapNotice
 from skywatch.formats.spells import Spell
 from skywatch.formats.steps import Position, Step, encode_step
+from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.history import AlertTables
 from skywatch.live.gateway.searches import Search, SpellSearch, Window
 from skywatch.storage.log import Entry
 from tests.live.delivery.outcomes import EAST, WEST, change
+from tests.live.delivery.test_area_events import AIRPORT, ring
 from tests.live.gateway.test_history import say
 from tests.live.gateway.test_queries import Api, spoof
 
@@ -242,3 +244,15 @@ async def test_an_operator_gets_its_own_spells_through_every_page(rig, api):
     (own,) = await client.spells(aircraft={"000002", "000004"})
     assert own["incident"] == names[1]
     assert "`callsign` takes" in await refusal(api, "get", "/v1/spells", {"aircraft": "FIN7"})
+
+
+async def test_an_events_aircraft_are_each_listed_once_from_when_they_joined(rig, api):
+    path = "/v1/area-events/{area_event}/aircraft"
+    await say(rig, api, *ring(6, "opened"))
+    (event,) = (await api.ask("get", "/v1/area-events"))["area_events"]
+    name, between = event["area_event"], api.gateway.app[GATEWAY].node.now()
+    await say(rig, api, *ring(6, "updated"), change(99, "opened", WEST, at=AIRPORT))
+    for since, addresses in (0, [99, *range(1, 7)]), (between, [99]):
+        answer = await api.ask("get", path, incident=name, params={"since": since})
+        assert [int(each["aircraft"], 16) for each in answer["aircraft"]] == addresses
+    assert await api.ask("get", path, "east", name) == 404

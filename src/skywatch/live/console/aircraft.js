@@ -1,6 +1,7 @@
 // Finding an aircraft, and reading its verdict.
 
-import { facts, feet, html, kmAtMost, link, nameOf, place, quiet, utc } from "./dom.js";
+import { facts, feet, html, kmAtMost, link, nameOf, offset, place, quiet, utc } from "./dom.js";
+import { goesOn, placesOf, viewOfId } from "./items.js";
 import { listingFacts } from "./no-fix.js";
 import { describe, look, placeOf } from "./traffic.js";
 import { trackFacts } from "./trails.js";
@@ -16,10 +17,26 @@ const pastOf = (aircraft) =>
   html(
     "p",
     { key: aircraft },
-    link({ history: "", since: 0, aircraft }, `Past incidents of ${aircraft.toUpperCase()}`),
+    link(historyOf(aircraft), `Past incidents of ${aircraft.toUpperCase()}`),
   );
 
+const historyOf = (aircraft) => ({ history: "", since: 0, aircraft });
+
+/** The incident of a spoof that is going on, which says where the aircraft really is. */
+function spoofOf({ incident }, app) {
+  const found = app.incidents.get(incident);
+  return found && goesOn(found, app.now()) ? found : undefined;
+}
+
+/** The view that Enter opens. */
+export function bestMatch(text, app) {
+  const [first] = app.traffic.find(text);
+  return viewOfId(text) ?? (first ? { aircraft: first.aircraft } : historyOf(text.trim()));
+}
+
 export function matches(text, app) {
+  const named = viewOfId(text);
+  if (named) return html("p", { id: "found" }, link(named, `Open ${text.trim()}`));
   const found = app.traffic.find(text);
   const row = (verdict) =>
     html(
@@ -55,6 +72,8 @@ export class AircraftPage {
 
   selected() {
     const { verdict } = this;
+    const incident = verdict && spoofOf(verdict, this.app);
+    if (incident) return { incident, places: placesOf([incident]) };
     const at = verdict && placeOf(verdict);
     return at?.[0] == null ? {} : { verdict, places: [at] };
   }
@@ -75,16 +94,19 @@ export class AircraftPage {
   #standing(verdict) {
     const { symbol } = look(verdict, this.app.now());
     const { incident } = verdict;
+    const spoof = spoofOf(verdict, this.app);
+    const degraded = this.app.degraded.spells().find(({ aircraft }) => aircraft === verdict.aircraft);
     const point = this.app.traffic.trails.newest(verdict.aircraft);
     return [
       html("h3", { class: TONES[symbol] ?? "quiet" }, describe(verdict, this.app.now())),
       html("p", {}, meaning(symbol, verdict, point)),
       facts([
         ["Address", verdict.aircraft.toUpperCase()],
-        ["Altitude", feet(verdict.altitude_ft)],
-        ...(verdict.verdict === "no_fix" ? listingFacts : claimFacts)(verdict),
+        ["Altitude", altitudeOf(verdict, symbol)],
+        ...(verdict.verdict === "no_fix" ? listingFacts(verdict) : claimFacts(verdict, spoof)),
+        ["Own fix", degraded && `degraded since ${utc(degraded.since)}`],
         ...trackFacts(point),
-        ["As of", utc(verdict.time)],
+        ["As of", `${utc(verdict.time)}${verdict.time_basis === "arrived" ? " or earlier" : ""}`],
         ["Incident", incident && link({ incident }, incident)],
       ]),
     ];
@@ -96,11 +118,22 @@ const BASES = {
   fingerprint: "Only who hears it, and how strongly, vouches for its position. That can mislead.",
 };
 
-const claimFacts = (verdict) => [
-  ["Claims", place(verdict.lat, verdict.lon)],
-  ["Heard at", place(verdict.true_lat, verdict.true_lon, verdict.true_radius_km)],
-  ["Copies", `${verdict.receptions.length} of its last message`],
-];
+function claimFacts(verdict, spoof) {
+  const heard = spoof ?? verdict;
+  const rough = spoof && `roughly ${place(spoof.heard_lat, spoof.heard_lon)}`;
+  return [
+    ["Claims", place(verdict.lat, verdict.lon)],
+    ["Heard at", place(heard.true_lat, heard.true_lon, heard.true_radius_km) ?? rough],
+    ["Out by", offset(heard)],
+    ["Copies", `${verdict.receptions.length} of its last message`],
+  ];
+}
+
+/** A clean verdict need not vouch for the altitude. */
+function altitudeOf({ altitude_ft, vertical_resolution_km: checked }, symbol) {
+  if (altitude_ft == null || symbol !== "clean") return feet(altitude_ft);
+  return `${feet(altitude_ft)}, ${checked ? `checked to ${kmAtMost(checked)}` : "not checked"}`;
+}
 
 function meaning(symbol, { resolution_km, basis }, point) {
   if (symbol === "clean") {

@@ -17,8 +17,11 @@ export class Refused extends Error {
   }
 }
 
-/** People paste a secret with the rest of its header, as the manual's commands have it. */
-export const secretIn = (text) => text.trim().replace(/^(Authorization:\s*)?Bearer\s+/i, "");
+/** People paste a secret with its header, its link, its line of settings or a sentence's marks. */
+export function secretIn(text) {
+  const [, named] = text.match(/(?:Bearer\s+|(?:uuid|invitation|token)=)([^\s&,;]+)/i) ?? [];
+  return (named ?? text).replace(/^[\s"'`“‘(<]+|[\s"'`”’)>.,;:!?]+$/g, "");
+}
 
 export class Api {
   #token;

@@ -1,18 +1,21 @@
 // The running console: follows the verdicts and incidents, and keeps the map and the panel current.
 
-import { AircraftPage, matches } from "./aircraft.js";
+import { AircraftPage, bestMatch, matches } from "./aircraft.js";
 import { Coverage } from "./coverage.js";
-import { byId, html, link, problem, render, timeOfDay, utc } from "./dom.js";
+import { byId, html, link, problem, render, utc } from "./dom.js";
 import { EventPage } from "./event.js";
 import { GapPage } from "./gap.js";
 import { HistoryPage } from "./history.js";
 import { IncidentPage } from "./incident.js";
 import { InterferencePage } from "./interference.js";
-import { alarming, itemsOf } from "./items.js";
-import { alarmLink, ListPage, named } from "./list.js";
+import { IDS, itemsOf } from "./items.js";
+import { ListPage } from "./list.js";
+import { Marker } from "./marking.js";
 import { pause } from "./pause.js";
 import { ReportPage } from "./report.js";
 import { Scope } from "./scope.js";
+import { Degraded, Newcomers } from "./spells.js";
+import { alarmsOf, Strip } from "./strip.js";
 import { Traffic } from "./traffic.js";
 
 const FRAME_MS = 200;
@@ -28,9 +31,6 @@ const PAGES = {
   gap: GapPage,
   report: ReportPage,
 };
-const EVENT_ID = /^area-[0-9a-f]{6}-\d{1,10}$/;
-const IDS = { incident: /^[0-9a-f]{6}-\d{1,10}$/, event: EVENT_ID, report: EVENT_ID };
-const NEWS_NAMED = 6;
 const PARTIAL =
   "One of the network's machines is out of reach or behind. What only it heard may come late.";
 
@@ -41,7 +41,8 @@ export class App {
   events = new Map();
   gaps = [];
   items = [];
-  drafts = new Map(); // notes that are typed and not saved, by the ID of what they are about
+  marker = new Marker(this);
+  #strip = new Strip();
   #status = null;
   #started = performance.now();
   #heard = { status: this.#started, incidents: this.#started };
@@ -49,7 +50,6 @@ export class App {
   #wanted = ""; // the text in the search box
   #told = []; // the incidents, as their alerts left them
   #failure = null;
-  #unsaved = null; // a mark that failed
   #hasStopped = false;
   #page = null;
   #framed = false; // whether the map has been moved to the page's subject
@@ -58,6 +58,8 @@ export class App {
     this.api = api;
     this.traffic.trails.keepIn(sessionStorage, `trails ${operator.id}`);
     this.coverage = new Coverage(api);
+    this.newcomers = new Newcomers(api);
+    this.degraded = new Degraded(this);
     const onPick = (view) => view && (location.hash = new URLSearchParams(view));
     const view = () => ({ ...this, selected: this.#page?.selected?.() ?? {}, now: this.now() });
     this.scope = new Scope(byId("map"), operator.region, view, onPick);
@@ -97,23 +99,9 @@ export class App {
     return byId("panel").matches(":hover");
   }
 
-  /** `send(post)` makes the requests that put this mark on those IDs. */
-  async mark(ids, mark, name, send) {
-    const post = (body) => this.api.request("marks", { method: "POST", body: { ...body, mark } });
-    const save = () => send(post).then(() => true);
-    const words = `The mark on ${name} (${mark ?? "restored"}) was not saved at ${timeOfDay(this.now())}. `;
-    if (await this.attempt(save, words)) await this.#load().catch(() => {});
-    else this.#unsaved = { ids, mark };
-  }
-
-  /** Whether the last attempt to mark this incident or area event failed. */
-  isUnsaved(id) {
-    return this.#unsaved?.ids.includes(id);
-  }
-
   /** Does what a person asked for, and says so on the panel if it fails. */
   async attempt(work, words = "") {
-    this.#failure = this.#unsaved = null;
+    this.#failure = null;
     return work().catch((error) => void (this.#failure = words + error.message));
   }
 
@@ -138,10 +126,11 @@ export class App {
   }
 
   async #poll() {
-    while (!this.#hasStopped) await Promise.all([this.#load().catch(() => {}), pause(POLL_MS)]);
+    while (!this.#hasStopped) await Promise.all([this.load().catch(() => {}), pause(POLL_MS)]);
   }
 
-  async #load() {
+  /** Reads the incidents, area events and gaps that stand now. */
+  async load() {
     const [poll, asked] = [++this.#polls.sent, performance.now()];
     const [{ incidents, delayed, gateways }, { area_events }, { gaps, ended = [] }] = await Promise.all(
       POLLED.map((path) => this.api.request(path, { timeoutMs: DOUBT_MS })),
@@ -159,7 +148,7 @@ export class App {
     const address = addressIn(location.hash);
     const kind = Object.keys(PAGES).find((name) => address.get(name));
     const id = kind && address.get(kind).toLowerCase();
-    const isBroken = IDS[kind]?.test(id) === false;
+    const isBroken = IDS[kind === "report" ? "event" : kind]?.test(id) === false;
     if (address.has("history")) this.#page = new HistoryPage(this, address);
     else if (address.has("interference")) this.#page = new InterferencePage(this, address);
     else this.#page = kind && !isBroken ? new PAGES[kind](this, id) : new ListPage(this);
@@ -203,16 +192,15 @@ export class App {
     this.incidents = new Map(incidents.map((each) => [each.incident, each]));
     this.traffic.keepOnly(this.incidents);
     this.items = itemsOf(incidents, this.events, this.gaps);
-    const { ids, mark } = this.#unsaved ?? {};
-    const isThere = (id) =>
-      (this.incidents.get(id) ?? this.events.get(id))?.mark === mark && !this.drafts.get(id);
-    if (ids?.every(isThere)) this.#failure = this.#unsaved = null; // it was saved after all
+    const subject = (id) =>
+      this.incidents.get(id) ?? this.events.get(id) ?? this.gaps.find(({ gap }) => gap === id);
+    if (this.marker.settle(subject)) this.#failure = null;
   }
 
   #frame() {
     if (this.#hasStopped) return;
     this.#update();
-    const [trouble, live, news] = [this.#trouble(), this.isLive(), alarming(this.items)];
+    const [trouble, live, news] = [this.#trouble(), this.isLive(), alarmsOf(this.items, this.now())];
     show("banner", trouble);
     show("notice", !trouble && this.#status?.partial && PARTIAL);
     show("link", live ? `Live · ${this.#status.lag_s.toFixed(1)} s behind` : "Not live");
@@ -221,15 +209,12 @@ export class App {
     for (const [symbol, count] of Object.entries(this.counts)) show(`count-${symbol}`, `${count}`);
     document.title = news.length ? `(${news.length}) Skywatch` : "Skywatch";
     if (document.hidden) return;
-    const heading = html("span", { class: "badge new" }, "new");
-    const alarms = named(news, NEWS_NAMED, (item) => alarmLink(item, this.now()));
-    render(news.length ? [heading, alarms] : null, byId("news"));
+    render(this.#strip.view(news), byId("news"));
+    this.degraded.refresh();
     this.#page.refresh?.();
-    const focused = document.activeElement;
-    render(this.#panel(), byId("panel"));
-    if (document.activeElement !== focused) focused.focus({ preventScroll: true }); // it has moved
+    this.#drawPanel();
     const { places, gap } = this.#page.selected?.() ?? {};
-    this.coverage.follow(gap ?? news.find((item) => item.gap && !item.gap.ending)?.gap);
+    this.coverage.follow(gap, this.items);
     if (places && !this.#framed) {
       this.#framed = true;
       this.scope.show(places);
@@ -239,6 +224,14 @@ export class App {
     const isKnown = cells || this.#page.cells;
     show("pointed", isKnown ? this.scope.pointedCell() : "Coverage is not known just now.");
     this.scope.draw();
+  }
+
+  /** The focus stays on what has moved, and goes to the view if what had it is gone. */
+  #drawPanel() {
+    const focused = document.activeElement;
+    render(this.#panel(), byId("panel"));
+    if (document.activeElement === focused) return;
+    (focused.isConnected ? focused : byId("view")).focus({ preventScroll: true });
   }
 
   #panel() {
@@ -251,9 +244,9 @@ export class App {
       value: this.#wanted,
       oninput: ({ target }) => (this.#wanted = target.value),
       onkeydown: ({ key }) => {
-        const [first] =
-          key === "Enter" && this.#wanted.trim() ? this.traffic.find(this.#wanted) : [];
-        if (first) [location.hash, this.#wanted] = [`aircraft=${first.aircraft}`, ""];
+        if (key !== "Enter" || !this.#wanted.trim()) return;
+        location.hash = new URLSearchParams(bestMatch(this.#wanted, this));
+        this.#wanted = "";
       },
     });
     // A link to the page that is already open changes no address, but still ends the search.
@@ -270,7 +263,11 @@ export class App {
         box,
       ),
       problem(this.#failure),
-      html("div", {}, this.#wanted.trim() ? matches(this.#wanted, this) : this.#page.view()),
+      html(
+        "div",
+        { id: "view", tabIndex: -1 },
+        this.#wanted.trim() ? matches(this.#wanted, this) : this.#page.view(),
+      ),
     );
   }
 }

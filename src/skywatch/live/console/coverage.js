@@ -16,16 +16,18 @@ const UNCOVERED = {
 
 export class Coverage {
   #made = {};
-  #isLevelChosen = false; // by the person
 
   constructor(api) {
     this.map = new Resource(() => api.request("coverage"), EVERY_MS);
-    byId("level").onchange = () => (this.#isLevelChosen = true);
+    if (sessionStorage.level) byId("level").value = sessionStorage.level;
+    byId("level").onchange = ({ target }) => (sessionStorage.level = target.value);
   }
 
-  /** Until a person chooses a level, it is one at which this gap shows. */
-  follow(gap) {
-    if (gap && !this.#isLevelChosen) showLevelOf(gap);
+  /** Until a person chooses a level, it is one at which the selected gap shows, or an open one. */
+  follow(selected, items) {
+    const isOpen = ({ gap }) => gap && !gap.ending && gap.mark !== "dismissed";
+    const gap = selected ?? items.find(isOpen)?.gap;
+    if (gap && !sessionStorage.level) showLevelOf(gap);
   }
 
   /** For a `CellLayer`. Null while coverage is unknown. */
@@ -61,18 +63,15 @@ export function showLevelOf({ below_ft }) {
   if (byId("level").value !== floor) byId("level").value = floor;
 }
 
-const extent = ({ area_km2 }) => `${area_km2.toLocaleString("en")} km²`;
+export const extent = (area_km2) => `${area_km2.toLocaleString("en")} km²`;
 
-export const gapLink = (gap, suffix) =>
-  link({ gap: gap.gap }, `Gone blind: ${extent(gap)}${suffix}`, { key: gap.gap });
-
-export const gapLines = (gap) => [
-  link({ gap: gap.gap }, "Gone blind"),
-  html(
-    "b",
-    {},
-    `${extent(gap)}${gap.ending === "restored" ? " were" : ""} lost`,
-    gap.below_ft ? ` at some levels below ${feet(gap.below_ft)}.` : ", in parts at every level.",
-  ),
-  `In parts within ${km(gap.radius_km)} of ${place(gap.lat, gap.lon)}.`,
-];
+/** A gap that has been restored is given as it was at its worst. */
+export function gapLines({ gap, area_km2, ending, below_ft, lat, lon, radius_km }) {
+  const levels = below_ft ? `at some levels below ${feet(below_ft)}.` : "in parts at every level.";
+  return [
+    link({ gap }, "Gone blind"),
+    html("b", {}, `${extent(area_km2)}${ending === "restored" ? " were" : ""} lost `),
+    html("b", {}, levels),
+    `In parts within ${km(radius_km)} of ${place(lat, lon)}.`,
+  ];
+}

@@ -51,12 +51,20 @@ export const feet = (value) => value != null && `${value.toLocaleString("en")} f
 /** Controllers know a flight by its callsign. */
 export const nameOf = ({ callsign, aircraft }) => callsign ?? aircraft.toUpperCase();
 
+/** A link to its incident, or else to the aircraft. */
+export function flightLink(flight) {
+  const { incident, aircraft } = flight;
+  return link(incident ? { incident } : { aircraft }, nameOf(flight), { class: "address" });
+}
+
 export function place(lat, lon, radiusKm) {
   if (lat == null) return null;
   const north = `${Math.abs(lat).toFixed(3)}°${lat < 0 ? "S" : "N"}`;
   const east = `${Math.abs(lon).toFixed(3)}°${lon < 0 ? "W" : "E"}`;
   return `${north} ${east}${radiusKm ? ` ± ${km(Math.max(radiusKm, 0.1))}` : ""}`;
 }
+
+export const within = ({ lat, lon, radius_km }) => `within ${km(radius_km)} of ${place(lat, lon)}`;
 
 /** How far a claim is from where the crowd hears the aircraft, if both are known. */
 export function offset({ lat, lon, true_lat, true_lon }) {

@@ -1,17 +1,8 @@
 // One area event's page: where it strikes, where it sends aircraft, and which they are.
 
-import { facts, html, km, link, place, problem, quiet, utc } from "./dom.js";
-import { alone, isSeen, phaseOf, titleOf } from "./items.js";
-import {
-  aircraftIn,
-  badge,
-  incidentLink,
-  kindsIn,
-  lastSeen,
-  newcomers,
-  outcome,
-  target,
-} from "./list.js";
+import { facts, flightLink, html, km, link, problem, quiet, utc, within } from "./dom.js";
+import { alone, circleOf, isSeen, phaseOf, titleOf } from "./items.js";
+import { aircraftIn, badge, kindsIn, lastSeen, newcomers, outcome, target } from "./list.js";
 import { spanOf } from "./map.js";
 import { markButtons, markNote } from "./marking.js";
 import { withoutFix } from "./no-fix.js";
@@ -40,7 +31,8 @@ export class EventPage {
   selected() {
     const { event } = this;
     if (!event) return {};
-    const edges = spanOf(event.struck_lat, event.struck_lon, event.struck_radius_km);
+    const circles = ["struck", "source"].map((name) => circleOf(event, name)).filter(Boolean);
+    const edges = circles.flatMap(({ lat, lon, radius_km }) => spanOf(lat, lon, radius_km));
     return { event, places: [...edges, [event.sent_to_lat, event.sent_to_lon]] };
   }
 
@@ -60,15 +52,16 @@ export class EventPage {
     const jamming = isSeen(event, now) ? "is going on" : UNSEEN[phaseOf(item, now) ?? "quiet"];
     const jammed = new Set(this.page.value?.no_fix_aircraft);
     const save = () => app.save(`${this.path}.geojson`, `${id}.geojson`);
-    const struck = `within ${km(event.struck_radius_km)} of ${place(event.struck_lat, event.struck_lon)}`;
+    const source = circleOf(event, "source");
+    const covered = (incident) => ({ ...incident, mark: incident.mark ?? event.mark });
     return html(
       "section",
       { class: "page", id: "event" },
       html("h2", {}, titleOf(event), badge(item, now)),
-      markButtons(item, app),
+      markButtons(item, app, { besideNote: true }),
       markNote(item, app),
       this.page.value?.merged?.filter(({ note }) => note).map(earlierNote),
-      html("p", { class: "line" }, newcomers(item, now)),
+      html("p", { class: "line" }, newcomers(item, app)),
       facts([
         ["Jamming", jams && !event.merged_into && jamming],
         ["Spoofing", incidents.length > 0 && outcome(item, now)],
@@ -76,7 +69,8 @@ export class EventPage {
         [jams ? "Last seen" : "Last suspect", lastSeen(incidents, event.spoofed_until)],
         ["Aircraft", jams ? `${kindsIn(event)}, in all regions` : listed],
         ["Sent to", event.incident_count > 0 && (target(event) || "no one place")],
-        ["Struck", struck],
+        ["Struck", within(circleOf(event, "struck"))],
+        ["Source", source && `95% likely ${within(source)}`],
         ["Merged into", event.merged_into && link({ event: event.merged_into }, event.merged_into)],
         ["Event", link({ event: id }, id)],
       ]),
@@ -87,9 +81,10 @@ export class EventPage {
         html("button", { onclick: save }, "Save GeoJSON"),
       ),
       incidents.length > 0 && html("h4", {}, "Spoofed aircraft"),
-      html("ul", { class: "rows" }, incidents.map(row)),
+      html("ul", { class: "rows" }, incidents.map(covered).map(row)),
       this.page.value?.next && link({ history: "", since: 0, area_event: id }, "Earlier aircraft"),
       jams && event.state === "opened" && withoutFix(app, ({ aircraft }) => jammed.has(aircraft)),
+      app.degraded.view(({ area_event }) => area_event === id),
     );
   }
 }
@@ -104,7 +99,7 @@ function row(incident) {
   return html(
     "li",
     { key: incident.incident },
-    incidentLink(incident),
+    flightLink(incident),
     html("span", {}, worst && `${km(worst)} out or more`),
     badge(alone(incident)),
   );

@@ -1,10 +1,13 @@
-// Past incidents, newest first, by date, aircraft and area event. The address holds the search.
+// The past, newest first, by date, aircraft and area event. The address holds the search.
 
 import { html, link, problem, quiet } from "./dom.js";
-import { began, isJamming, isOpen, itemsOf } from "./items.js";
+import { began, isJamming, isOpen, itemsOf, viewOfId } from "./items.js";
 import { card } from "./list.js";
 import { Resource } from "./resource.js";
+import { keyOf, spellCard } from "./spells.js";
 
+const PAGE = 500;
+const ADDRESS = /^\s*[0-9a-f]{6}\s*$/i;
 const DAY_S = 86_400;
 const FIELDS = [
   ["since", "From (UTC)", "datetime-local"],
@@ -37,27 +40,45 @@ export class HistoryPage {
     const since = this.#lastDay ? this.app.now() - DAY_S : (dates.since ?? 0);
     if (!Object.values(dates).every((time) => time >= 0)) throw new Error("That is not a date.");
     if (Number(since) >= Number(dates.until)) throw new Error("From must be before To.");
-    const query = new URLSearchParams({ since, order: "newest", ...this.search });
-    const found = await this.app.api.request(`incidents?${query}`);
-    // A page gives each incident as it was in that window, and the rest of its story is asked for.
-    const whole = (each) =>
-      isOpen(each) && !this.app.incidents.has(each.incident)
-        ? this.#one(`incidents/${each.incident}`).then((last) => ({ ...last, mark: each.mark }))
-        : each;
-    const incidents = await Promise.all(found.incidents.map(whole));
-    // A search for an aircraft or an event lists incidents singly.
-    const singly = aircraft || area_event;
-    const dated = new URLSearchParams({ since, order: "newest", ...dates });
-    const { area_events = [] } = singly ? {} : await this.app.api.request(`area-events?${dated}`);
-    const listed = singly ? [] : [...incidents, ...area_events.filter(isJamming)];
-    const ids = new Set(listed.map((each) => each.area_event));
-    const known = new Map([
-      ...area_events.map((each) => [each.area_event, each]),
-      ...this.app.events,
-    ]);
+    const ask = (path, filters) => {
+      const query = new URLSearchParams({ since, order: "newest", limit: PAGE, ...dates, ...filters });
+      return this.app.api.request(`${path}?${query}`);
+    };
+    const others = this.#isNarrow
+      ? spellFilters(this.search).map((filters) => ask("spells", filters))
+      : [ask("area-events"), ask("coverage/gaps")];
+    const answers = await Promise.all([ask("incidents", this.search), ...others]);
+    const all = (name) => answers.flatMap((answer) => answer[name] ?? []);
+    const incidents = await Promise.all(all("incidents").map((each) => this.#whole(each)));
+    const spells = new Map(all("spells").map((spell) => [keyOf(spell), spell]));
+    const noticed = all("area_events");
+    const grouped = [...incidents, ...noticed.filter(isJamming)].map((each) => each.area_event);
+    return {
+      since,
+      incidents,
+      spells: [...spells.values()].filter(({ incident }) => !incident),
+      events: await this.#events(this.#isNarrow ? [area_event?.toLowerCase()] : grouped, noticed),
+      gaps: [...all("gaps"), ...all("ended")],
+      next: Math.max(0, ...all("next")),
+      delayed: answers[0].delayed,
+    };
+  }
+
+  /** A search for an aircraft or an event lists incidents and spells singly. */
+  get #isNarrow() {
+    return Boolean(this.search.aircraft || this.search.area_event);
+  }
+
+  #events(ids, noticed) {
+    const known = new Map([...noticed.map((each) => [each.area_event, each]), ...this.app.events]);
     const event = (id) => known.get(id) ?? this.app.api.request(`area-events/${id}`);
-    const events = await Promise.all([...ids].filter(Boolean).map(event));
-    return { ...found, incidents, since, events };
+    return Promise.all([...new Set(ids)].filter(Boolean).map(event));
+  }
+
+  /** A page gives each incident as it was in that window, so the rest of its story is asked for. */
+  async #whole(incident) {
+    if (!isOpen(incident) || this.app.incidents.has(incident.incident)) return incident;
+    return { ...(await this.#one(`incidents/${incident.incident}`)), mark: incident.mark };
   }
 
   async #one(path) {
@@ -75,23 +96,36 @@ export class HistoryPage {
     ];
   }
 
-  #results({ incidents, events, since, next, delayed }) {
+  #results({ since, next, delayed, spells, ...found }) {
     const { app } = this;
-    const present = (each) => app.incidents.get(each.incident) ?? each;
-    const byId = events.map((each) => [each.area_event, app.events.get(each.area_event) ?? each]);
-    const { aircraft, area_event, until = Infinity } = this.search;
-    const isWithin = (gap) => gap.since < until && (!gap.ending || gap.issued >= since);
-    const gaps = aircraft || area_event ? undefined : app.gaps.filter(isWithin);
-    const items = itemsOf(incidents.map(present), new Map(byId), gaps);
-    const newest = (item) => item.incidents[0]?.began ?? began(item);
-    const span = this.#lastDay ? "in the last 24 hours" : "found";
+    const incidents = found.incidents.map((each) => app.incidents.get(each.incident) ?? each);
+    const events = found.events.map((each) => app.events.get(each.area_event) ?? each);
+    const gaps = found.gaps.map((each) => app.gaps.find(({ gap }) => gap === each.gap) ?? each);
+    const byId = new Map(this.#isNarrow ? [] : events.map((each) => [each.area_event, each]));
+    const cards = [
+      ...itemsOf(incidents, byId, gaps).map((item) => [item.incidents[0]?.began ?? began(item), card(item, app)]),
+      ...spells.map((spell) => [spell.since, spellCard(spell)]),
+    ];
+    const [event] = this.#isNarrow ? events : [];
     return [
-      items.sort((a, b) => newest(b) - newest(a)).map((item) => card(item, app)),
-      !items.length && html("p", { class: "empty" }, `No incidents ${span}.`),
-      !items.length && this.search.aircraft && quiet("Only a whole callsign or address matches."),
+      event && card({ key: event.area_event, event, incidents }, app),
+      cards.sort(([a], [b]) => b - a).map(([, view]) => view),
+      !cards.length && this.#nothing(),
       delayed && problem("Alerts are delayed, so the newest may be missing here."),
-      next && link({ history: "", ...this.search, since, until: next }, "Earlier incidents"),
-      gaps && quiet("A gap in coverage is listed only until 10 minutes after it ends."),
+      next > 0 && link({ history: "", ...this.search, since, until: next }, "Earlier incidents"),
+    ];
+  }
+
+  #nothing() {
+    const others = this.#isNarrow ? "lost or degraded fixes" : "jamming or gaps in coverage";
+    const words = `No incidents ${this.#lastDay ? "in the last 24 hours" : "found"}, and no ${others}.`;
+    return [
+      html("p", { class: "empty" }, words),
+      this.search.aircraft &&
+        quiet(
+          "Only a whole callsign or address matches. ",
+          "This does not show that the aircraft was heard in this region, or could be checked.",
+        ),
     ];
   }
 
@@ -103,7 +137,9 @@ export class HistoryPage {
         const text = event.target.elements[name].value.trim();
         if (text) address.set(name, type === "text" ? text : Date.parse(`${text}Z`) / 1000);
       }
-      location.hash = address;
+      const named = viewOfId(address.get("aircraft") ?? "") ?? viewOfId(address.get("area_event") ?? "");
+      const isMisplaced = named && (named.incident || !address.has("area_event"));
+      location.hash = isMisplaced ? new URLSearchParams(named) : address;
     };
     const field = ([name, label, type]) => {
       const value = this.search[name] ?? "";
@@ -119,4 +155,13 @@ export class HistoryPage {
       this.#lastDay && quiet("Showing the last 24 h."),
     );
   }
+}
+
+/** What is typed as an aircraft may be a callsign, or an address if it looks like one. */
+function spellFilters({ aircraft, area_event }) {
+  const within = area_event ? { area_event } : {};
+  if (!aircraft) return [within];
+  const addresses = aircraft.split(",").filter((name) => ADDRESS.test(name));
+  const named = [{ callsign: aircraft }, addresses.length && { aircraft: addresses.join() }];
+  return named.filter(Boolean).map((filters) => ({ ...within, ...filters }));
 }

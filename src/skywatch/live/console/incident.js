@@ -49,7 +49,7 @@ export class IncidentPage {
       "section",
       { class: "page", id: "incident" },
       html("h2", {}, html("span", { class: "address" }, nameOf(incident)), badge(alone(incident))),
-      markButtons(alone(incident), app),
+      markButtons(alone(incident), app, { besideNote: true }),
       markNote(alone(incident), app),
       html("p", {}, incident.why),
       facts([
@@ -111,7 +111,7 @@ export class IncidentPage {
       {},
       html("time", {}, utc(issued)),
       html("span", {}, confidence === "unconfirmed" ? `${state}, unconfirmed` : state),
-      html("button", { onclick, title: verdict_id, "aria-disabled": `${busy}` }, "Replay verdict"),
+      html("button", { onclick, title: verdict_id, "aria-disabled": `${busy}` }, "Recompute verdict"),
       html("output", { class: tone }, words),
     );
   }

@@ -3,6 +3,12 @@
 /** What this tab was given for an owner's key: {id, uuid, site, setup}, or some of them. */
 export const issuedFor = (key) => JSON.parse(sessionStorage[`issued ${key}`] ?? "{}");
 
+/** The same for every key, with that `key`. */
+export const allIssued = () =>
+  Object.keys(sessionStorage)
+    .filter((name) => name.startsWith("issued "))
+    .map((name) => ({ ...JSON.parse(sessionStorage[name]), key: name.slice("issued ".length) }));
+
 export function keepIssued(key, fields) {
   sessionStorage[`issued ${key}`] = JSON.stringify({ ...issuedFor(key), ...fields });
 }

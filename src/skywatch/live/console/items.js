@@ -6,6 +6,15 @@ const QUIET_S = 90; // a suspect aircraft has an alert each minute
 const SEEN_S = 15; // jamming that goes on is confirmed every 5 s
 const URGENCY = ["closed", "ended", "dismissed", "acknowledged", "new"];
 
+export const IDS = { incident: /^[0-9a-f]{6}-\d{1,10}$/, event: /^area-[0-9a-f]{6}-\d{1,10}$/ };
+
+/** The view of the incident or area event whose ID this is, if it is one. */
+export function viewOfId(text) {
+  const id = text.trim().toLowerCase();
+  const kind = Object.keys(IDS).find((each) => IDS[each].test(id));
+  return kind && { [kind]: id };
+}
+
 export const isOpen = ({ state }) => state !== "closed";
 
 export const lastSuspect = ({ spoofed_until, time }) => spoofed_until ?? time;
@@ -24,6 +33,12 @@ export const isJamming = (event) => event?.kind === "jamming" && !event.merged_i
 export function titleOf({ kind, spoofed_count }) {
   if (kind !== "jamming") return "Area event";
   return spoofed_count ? "Jamming and spoofing" : "Jamming";
+}
+
+/** Where an event has "struck", or its "source", as {lat, lon, radius_km}. Null if unknown. */
+export function circleOf(event, name) {
+  const [lat, lon, radius_km] = ["lat", "lon", "radius_km"].map((each) => event[`${name}_${each}`]);
+  return lat == null ? null : { lat, lon, radius_km };
 }
 
 /** Items as {key, event or gap, incidents}: those that need a person first, then the newest. */
@@ -53,6 +68,8 @@ export function standing({ event, gap, incidents: [first] }) {
   return isOpen(first) ? (first.mark ?? "new") : "closed";
 }
 
+export const isOver = (item) => ["closed", "ended"].includes(standing(item));
+
 /** What holds an item's own mark. */
 export const subjectOf = ({ event, gap, incidents }) => event ?? gap ?? incidents[0];
 
@@ -78,15 +95,10 @@ export function unseen(items) {
     .sort((a, b) => b.began - a.began || a.incident.localeCompare(b.incident));
 }
 
-/** The items that need a person. An event is one alarm, and its mark speaks for all but its strays. */
-export function alarming(items) {
-  const alarms = items.flatMap((item) => {
-    const [{ event, gap }, fresh] = [item, unseen([item])];
-    if (gap) return gap.mark ? [] : [item];
-    if (event?.mark) return fresh.filter((each) => event.strays?.includes(each.incident)).map(alone);
-    return fresh.length || isJamming(event) ? [item] : [];
-  });
-  return alarms.sort((a, b) => !a.event - !b.event || !a.gap - !b.gap || began(b) - began(a));
+/** Whether it needs a person. An event's mark covers its later victims, until it lapses. */
+export function isAlarming(item) {
+  const { mark, lapsed_mark } = subjectOf(item);
+  return !mark && Boolean(item.gap || lapsed_mark || isJamming(item.event) || unseen([item]).length);
 }
 
 /** Both the claims and where the aircraft are heard. */

@@ -3,9 +3,9 @@
 // The same `request` always gives the same receiver and secrets. So an application is stored
 // before it is sent, and is sent again at each load until it has been answered.
 
-import { Api } from "./api.js";
+import { Api, secretIn } from "./api.js";
 import { byId, html, problem, render } from "./dom.js";
-import { issuedFor, keepIssued } from "./issued.js";
+import { allIssued, issuedFor, keepIssued } from "./issued.js";
 import { copyable, setupLines } from "./setup.js";
 import { showOutcome, SitePicker } from "./site-picker.js";
 
@@ -14,7 +14,7 @@ const form = byId("site");
 const picker = new SitePicker(form);
 let gateways = [];
 
-/** {request, invitation}; with its `site` once sent, and the owner's `key` once answered. */
+/** {request, invitation, typed}; with its `site` once sent, and the owner's `key` once answered. */
 let application = JSON.parse(sessionStorage.application ?? localStorage.unanswered ?? "null");
 
 /** One that awaits its answer must outlive the tab. */
@@ -44,7 +44,7 @@ async function apply() {
   byId("join").disabled = true;
   showOutcome("quiet", "Joining…");
   try {
-    store({ site: picker.site, invitation: form.invitation.value.trim() });
+    store({ site: picker.site, invitation: secretIn(form.invitation.value) });
     const { site, request, invitation } = application;
     const api = new Api(invitation, gateways);
     const { key, ...issued } = await api.request("join", { ...POST, body: { ...site, request } });
@@ -83,8 +83,8 @@ async function finish() {
 function welcome(warning) {
   const { key, gateway, invitation } = application;
   const { id, uuid, site, setup } = issuedFor(key);
-  const onclick = () => {
-    if (!confirm(`Have you saved the UUID and key of ${id}?`)) return;
+  const onclick = ({ detail }) => {
+    if (detail > 1) return; // the second click on Join
     begin(invitation);
     location.reload();
   };
@@ -105,18 +105,39 @@ function welcome(warning) {
   [form.hidden, byId("setup").hidden] = [true, false];
 }
 
+/** Adding another receiver must not hide the only copy of the last one's secrets. */
+function showEarlier() {
+  const earlier = allIssued().filter(({ key }) => key !== application.key);
+  const secrets = ({ id, uuid, key, setup }) =>
+    html(
+      "details",
+      {},
+      html("summary", {}, id),
+      uuid && copyable("Its UUID", null, uuid),
+      copyable("Your key", null, key),
+      uuid && copyable("Its readsb options", null, setup.readsb),
+    );
+  render([html("h2", {}, "Added from this tab"), earlier.map(secrets)], byId("earlier"));
+  byId("earlier").hidden = !earlier.length;
+}
+
 function takeInvitation() {
-  const invitation = new URLSearchParams(location.hash.slice(1)).get("invitation");
+  const invitation = secretIn(new URLSearchParams(location.hash.slice(1)).get("invitation") ?? "");
   const isNew = invitation && invitation !== application?.invitation;
-  if (!application || (isNew && application.key)) begin(invitation ?? "");
+  if (!application || (isNew && application.key)) begin(invitation);
   else store(isNew ? { invitation } : {});
   history.replaceState(null, "", location.pathname);
   form.invitation.value = application.invitation;
 }
 
 takeInvitation();
+showEarlier();
+picker.typed = application.typed ?? {};
+addEventListener("pagehide", () => {
+  if (!form.hidden) sessionStorage.application = JSON.stringify({ ...application, typed: picker.typed });
+});
 addEventListener("hashchange", () => location.reload());
-form.invitation.oninput = () => store({ invitation: form.invitation.value.trim() });
+form.invitation.oninput = () => store({ invitation: secretIn(form.invitation.value) });
 form.onsubmit = (event) => {
   event.preventDefault();
   apply();

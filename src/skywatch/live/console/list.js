@@ -1,11 +1,12 @@
 // Cards for incidents and area events. A card keeps its height, and its buttons their places.
 
-import { gapLines, gapLink } from "./coverage.js";
-import { html, km, link, nameOf, offset, place, utc } from "./dom.js";
+import { gapLines } from "./coverage.js";
+import { flightLink, html, km, link, offset, place, utc } from "./dom.js";
 import {
   began,
   goesOn,
   isOpen,
+  isOver,
   lastSuspect,
   phaseOf,
   standing,
@@ -26,34 +27,8 @@ export function badge(item, now) {
   return words.map((word) => html("span", { class: `badge ${word}` }, word));
 }
 
-const isOver = (item) => ["closed", "ended"].includes(standing(item));
-
 const isUnconfirmed = ({ incidents }) =>
   incidents.length > 0 && incidents.every(({ confidence }) => confidence === "unconfirmed");
-
-export const incidentLink = (incident) =>
-  link({ incident: incident.incident }, nameOf(incident), {
-    class: "address",
-    key: incident.incident,
-  });
-
-/** Links to the first few, and a count of the rest. */
-export function named(things, most = NAMED, linkTo = incidentLink) {
-  const rest = things.length - most;
-  const links = things.slice(0, most).flatMap((each) => [linkTo(each), " "]);
-  return [...links, rest > 0 && `and ${rest} more`];
-}
-
-export function alarmLink(item, now) {
-  const [{ key, event, gap, incidents }, phase] = [item, phaseOf(item, now)];
-  const suffix = phase ? ` (${phase})` : "";
-  if (gap) return gapLink(gap, suffix);
-  if (!event) return incidentLink(incidents[0]);
-  const count = event.aircraft_count ?? aircraftIn(incidents);
-  const jamming = event.lapsed_mark ? "Jamming has begun to spoof" : titleOf(event);
-  const kind = event.kind === "jamming" ? jamming : "Spoofing";
-  return link({ event: key }, `${kind}: ${count} aircraft${suffix}`, { key });
-}
 
 export function ending(incident, now) {
   if (incident.ending === "cleared") return "Cleared: its position was confirmed again.";
@@ -79,8 +54,11 @@ export function outcome({ event, incidents }, now) {
   return event.state === "ended" ? "is over" : "has stopped in this region";
 }
 
-export const kindsIn = ({ no_fix_count, spoofed_count }) =>
-  `${no_fix_count} lost their fix${spoofed_count ? `, ${spoofed_count} spoofed` : ""}`;
+export function kindsIn({ no_fix_count, spoofed_count, degraded_count }) {
+  const counts = { "lost their fix": no_fix_count, spoofed: spoofed_count, degraded: degraded_count };
+  const some = Object.entries(counts).filter(([, count]) => count);
+  return some.map(([words, count]) => `${count} ${words}`).join(", ");
+}
 
 export const aircraftIn = (incidents) => new Set(incidents.map(({ aircraft }) => aircraft)).size;
 
@@ -90,27 +68,27 @@ export function target({ sent_to_lat, sent_to_lon, shift_km, shift_bearing }) {
 }
 
 /** Who has joined an event since a person marked it, or else its newest aircraft. */
-export function newcomers(item, now) {
-  const [{ event, incidents }, phase] = [item, phaseOf(item, now)];
+export function newcomers(item, app) {
+  const [{ event, incidents }, phase] = [item, phaseOf(item, app.now())];
   const last = `Last seen ${lastSeen(incidents, event.spoofed_until)}.`;
   if (phase === "unheard") return `It may go on. ${last}`;
-  if (phase || !incidents.length) return last;
-  const fresh = unseen([item]);
-  if (!fresh.length) return "No more since.";
+  const fresh = !phase && (event.mark ? app.newcomers.of(event) : unseen([item]));
+  if (!fresh || !(fresh.length || event.mark)) return last;
+  if (!fresh.length) return "No more in this region since.";
   const words = event.mark ? `${fresh.length} more since: ` : "Newest: ";
-  return [html("b", {}, words), named(fresh.slice(0, NAMED))];
+  return [html("b", {}, words), fresh.slice(0, NAMED).flatMap((each) => [flightLink(each), " "])];
 }
 
-export function card(item, app) {
-  const [title, what, more] = linesOf(item, app);
+export function card(item, app, options) {
+  const [title, ...lines] = linesOf(item, app);
   const phase = phaseOf(item, app.now());
-  const lines = [what, (!phase && lapse(item)) || more];
+  if (!phase && lapse(item)) lines.splice(-1, 1, lapse(item));
   return html(
     "article",
     { key: item.key, class: phase === "quiet" ? "" : standing(item) },
     html("h3", {}, title, badge(item, app.now()), html("time", {}, utc(began(item)))),
     lines.map((line) => html("p", { class: "line" }, line)),
-    markButtons(item, app),
+    markButtons(item, app, options),
   );
 }
 
@@ -130,7 +108,7 @@ function eventLines(item, app) {
       html("b", {}, `${event.aircraft_count ?? aircraftIn(incidents)} aircraft`),
       event.kind === "jamming" ? `: ${kindsIn(event)}` : `, ${where}`,
     ],
-    newcomers(item, app.now()),
+    newcomers(item, app),
   ];
 }
 
@@ -139,7 +117,7 @@ function incidentLines(incident, app) {
   const worst = incident.largest_offset_km && `Out by ${km(incident.largest_offset_km)} or more.`;
   const present = !over && offset(incident);
   return [
-    incidentLink(incident),
+    flightLink(incident),
     html("b", {}, present ? `Out by ${present}.` : worst || "How far out is not known."),
     over ?? html("span", { title: incident.why }, incident.why),
   ];
@@ -167,6 +145,7 @@ export class ListPage {
       items.map((item) => card(item, app)),
       !items.length && html("p", { class: "empty" }, this.#allClear()),
       withoutFix(app),
+      app.degraded.view(),
     ];
   }
 
@@ -176,6 +155,8 @@ export class ListPage {
     const unknown = insufficient_coverage + no_fix;
     if (!this.app.isLive() || !clean) return "No incident is known, but nothing is being checked.";
     const unchecked = unknown ? ` ${unknown} of ${clean + unknown} cannot be checked.` : "";
-    return `No aircraft in this region is under suspicion.${unchecked}`;
+    const { length } = this.app.degraded.spells();
+    const poor = length ? ` There ${length > 1 ? "are" : "is"} ${length} with a degraded fix.` : "";
+    return `No aircraft in this region is under suspicion.${unchecked}${poor}`;
   }
 }

@@ -6,6 +6,7 @@ import { byId } from "./dom.js";
 import { ATLAS } from "./map.js";
 import { drawLegend } from "./symbols.js";
 import { pause } from "./pause.js";
+import { TOWNS } from "./towns.js";
 
 const CONNECT_MS = 2500;
 const RETRY_MS = 1000;
@@ -15,7 +16,7 @@ function takeToken() {
   const parts = new URLSearchParams(location.hash.slice(1));
   if (!parts.has("token")) return false;
   const before = sessionStorage.token;
-  sessionStorage.token = parts.get("token");
+  sessionStorage.token = secretIn(parts.get("token"));
   parts.delete("token");
   history.replaceState(null, "", `#${parts}`);
   return sessionStorage.token !== before;
@@ -50,7 +51,7 @@ async function connect(api) {
 /** Keeps a copy of the page's files, from which `worker.js` reloads it if this gateway is down. */
 async function keepCopy() {
   const loaded = performance.getEntriesByType("resource").map(({ name }) => name);
-  const files = [".", ATLAS, ...loaded.filter((name) => name.includes("/console/"))];
+  const files = [".", ATLAS, TOWNS, ...loaded.filter((name) => name.includes("/console/"))];
   const urls = new Set(files.map((name) => new URL(name, location.href).href));
   await (await caches.open("console")).addAll(urls);
   await navigator.serviceWorker.register("worker.js");

@@ -1,6 +1,6 @@
 // Aircraft that are heard, and give no position.
 
-import { feet, html, link, nameOf, place, quiet, span, utc } from "./dom.js";
+import { feet, flightLink, html, place, quiet, span, utc } from "./dom.js";
 
 const MOST_LISTED = 500;
 
@@ -28,7 +28,7 @@ const row = (listing, when) =>
   html(
     "li",
     { key: listing.aircraft },
-    link({ aircraft: listing.aircraft }, nameOf(listing), { class: "address" }),
+    flightLink(listing),
     html("span", {}, feet(listing.altitude_ft)),
     html("time", {}, when),
   );

@@ -34,7 +34,15 @@ function figuresOf(figures) {
   ];
 }
 
-function statusOf({ id, used, state, fix, radio, clock, figures, probation }) {
+/** No fault found is no proof of none. */
+function nothingFound({ site, probation }) {
+  if (probation && probation.finding !== "agrees") return "It has not been checked yet.";
+  const height = site ? `its height, ${site.alt_m} m above sea level,` : "its height";
+  return `No fault has been found. Check ${height} yourself: a wrong one shows only once aircraft pass nearly overhead.`;
+}
+
+function statusOf(status) {
+  const { id, used, state, fix, radio, clock, figures, probation } = status;
   const [tone, words] = state === "probation" ? ["caution", "is on probation"] : USES[used];
   const parts = used === "no" ? [] : Object.entries({ Radio: radio.why, Clock: clock.why });
   if (probation) {
@@ -44,7 +52,7 @@ function statusOf({ id, used, state, fix, radio, clock, figures, probation }) {
   }
   return [
     html("h2", { class: tone }, `${id} ${words}`),
-    html("p", {}, fix ? [html("b", {}, "To fix: "), fix] : "There is nothing to fix."),
+    html("p", {}, fix ? [html("b", {}, "To fix: "), fix] : nothingFound(status)),
     facts([...figuresOf(figures), ...parts.filter(([, part]) => !fix?.includes(part))]),
   ];
 }

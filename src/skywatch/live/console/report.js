@@ -1,13 +1,16 @@
-// An area event's report, laid out for paper. It is read once, so that what is printed holds still.
+// An area event's report, laid out for paper. It is kept current until the event has ended.
 
-import { facts, feet, html, km, link, place, problem, quiet, timeOfDay, utc } from "./dom.js";
-import { titleOf } from "./items.js";
+import { facts, feet, html, km, link, place, problem, quiet, timeOfDay, utc, within } from "./dom.js";
+import { circleOf, titleOf } from "./items.js";
 import { kindsIn, target } from "./list.js";
 import { spanOf } from "./map.js";
 import { Resource } from "./resource.js";
 
 const ANSWER_MS = 15_000;
+const EVERY_MS = 5000;
 const COLUMNS = ["Flight", "Effect", "Affected", "Levels", "First position", "Last position"];
+
+const goesOn = ({ ending }) => ending === null;
 
 export class ReportPage {
   isDocument = true;
@@ -15,11 +18,13 @@ export class ReportPage {
 
   constructor(app, id) {
     Object.assign(this, { app, id, path: `area-events/${encodeURIComponent(id)}/report` });
-    this.report = new Resource(() => app.api.request(this.path, { timeoutMs: ANSWER_MS }), 3000);
+    this.report = new Resource(() => app.api.request(this.path, { timeoutMs: ANSWER_MS }), EVERY_MS);
   }
 
   refresh() {
-    if (!this.report.value) this.report.refresh();
+    const { event, flights, delayed } = this.report.value ?? {};
+    const isFinal = event?.state === "ended" && !delayed && !flights.some(goesOn);
+    if (!isFinal) this.report.refresh();
   }
 
   cells() {
@@ -38,7 +43,10 @@ export class ReportPage {
     if (!report) return problem(this.report.error) || quiet("Making the report…");
     const { event, flights } = report;
     const save = (words, ending) => {
-      const onclick = () => this.app.save(this.path + ending, `${this.id}-report${ending}`);
+      const onclick = async () => {
+        await this.app.save(this.path + ending, `${this.id}-report${ending}`);
+        this.report.refresh({ atOnce: true }); // so that the page has the file's rows
+      };
       return html("button", { onclick }, words);
     };
     return html(
@@ -54,6 +62,7 @@ export class ReportPage {
         link({ event: event.area_event }, "Back to the event"),
       ),
       problem(report.delayed && "Alerts were delayed when this was made. It may be incomplete."),
+      problem(this.report.error && `This report is out of date. ${this.report.error}`),
       facts(summary(report)),
       html("h4", {}, "Draft NOTAM"),
       html("pre", {}, report.notam),
@@ -72,8 +81,6 @@ export class ReportPage {
   }
 }
 
-const within = ({ lat, lon, radius_km }) => `within ${km(radius_km)} of ${place(lat, lon)}`;
-
 const likely = (source) =>
   `95% likely ${within(source)}, or within ${km(source.all_round_radius_km)} if it is not beamed`;
 
@@ -86,12 +93,11 @@ function outcome({ state, unheard }) {
 
 function summary(report) {
   const { event, source } = report;
-  const { struck_lat, struck_lon, struck_radius_km } = event;
   const counted = event.kind === "jamming" ? `: ${kindsIn(event)}` : "";
   return [
     ["Began", utc(report.since)],
     ["Last seen", `${utc(report.until)}. ${outcome(event)}`],
-    ["Struck", within({ lat: struck_lat, lon: struck_lon, radius_km: struck_radius_km })],
+    ["Struck", within(circleOf(event, "struck"))],
     ["Area", `${within(report.area)}, where flights were while affected`],
     ["Levels", levels(report).filter(Boolean).join(" to ")],
     ["Aircraft", `${event.aircraft_count ?? event.incident_count} in all regions${counted}`],
@@ -107,8 +113,8 @@ function row(flight, { since, until }) {
   const end = (at) => (at ? [place(at.lat, at.lon, at.radius_km), time(at.time)] : ["not placed"]);
   const cells = [
     [flight.callsign, flight.aircraft.toUpperCase()],
-    [flight.no_fix && "no fix", flight.spoofed && "spoofed"],
-    [time(flight.since), time(flight.until)],
+    [flight.no_fix && "no fix", flight.spoofed && "spoofed", flight.degraded && "degraded"],
+    [time(flight.since), goesOn(flight) ? "going on" : time(flight.until)],
     levels(flight),
     end(flight.first),
     end(flight.last),

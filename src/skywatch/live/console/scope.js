@@ -2,9 +2,10 @@
 
 import { CellLayer } from "./cells.js";
 import { feet, nameOf, offset, timeOfDay } from "./dom.js";
-import { isJamming, phaseOf, stands, titleOf } from "./items.js";
+import { circleOf, isJamming, phaseOf, stands, titleOf } from "./items.js";
 import { makeMap, near, spanOf } from "./map.js";
 import { colour, drawSymbol, freshPen, stroke } from "./symbols.js";
+import { addTowns } from "./towns.js";
 import { describe, look, placeOf } from "./traffic.js";
 
 const LEAST_TO_FIT = 20;
@@ -20,10 +21,11 @@ export class Scope {
   #moved = false;
   #before = null;
 
-  /** `view()` gives what to draw: {traffic, items, selected, now}. */
+  /** `view()` gives what to draw: {traffic, items, degraded, selected, now}. */
   constructor(element, region, view, onPick) {
     Object.assign(this, makeMap(element, region), { view });
     this.cells = new CellLayer(this.map, this.centre);
+    addTowns(this.map);
     element.append(this.#canvas);
     new ResizeObserver(() => this.map.invalidateSize()).observe(element);
     this.map.on("dragstart zoomstart", () => (this.#moved = true));
@@ -66,7 +68,7 @@ export class Scope {
   }
 
   draw() {
-    const { traffic, items, selected, now } = this.view();
+    const { traffic, items, degraded, selected, now } = this.view();
     const size = this.map.getSize();
     this.pen = freshPen(this.#canvas, size.x, size.y);
     this.#targets = [];
@@ -74,10 +76,13 @@ export class Scope {
     if (!this.showsTraffic) return;
     for (const points of traffic.trails.all()) this.#drawTrack(points);
     for (const verdict of traffic.aircraft.values()) this.#drawAircraft(verdict, now);
+    for (const { aircraft } of degraded.spells()) {
+      drawSymbol(this.pen, "degraded", this.#point(...placeOf(traffic.aircraft.get(aircraft))));
+    }
     const shown = items.map((item) => ({
       event: item.event,
       phase: phaseOf(item, now),
-      open: item.incidents.filter((each) => stands(each, now)),
+      open: item.event?.mark === "dismissed" ? [] : item.incidents.filter((each) => stands(each, now)),
     }));
     for (const { open } of shown) {
       for (const incident of open) this.#drawOffset(incident, open.length > 5 ? 0.16 : 0.8);
@@ -137,15 +142,20 @@ export class Scope {
       stroke(this.pen, spoofed ? colour.heard : colour.jammed, 1);
       drawSymbol(this.pen, spoofed ? "heard" : "no_fix", to);
     }
-    for (const [found, words, style, side] of [
-      [area, "Affected area", colour.text, 0],
-      [source, "Source, 95% likely", colour.suspect, 1],
-    ].filter(([found]) => found)) {
-      const circle = [found.lat, found.lon, found.radius_km];
-      this.#circle(...circle);
-      stroke(this.pen, style, 1.8);
-      this.#label(this.#point(...spanOf(...circle)[side]).add([0, 32 * side]), words, style);
-    }
+    this.#circle(area.lat, area.lon, area.radius_km);
+    stroke(this.pen, colour.text, 1.8);
+    const [top] = spanOf(area.lat, area.lon, area.radius_km);
+    this.#label(this.#point(...top), "Affected area", colour.text);
+    this.#drawSource(source);
+  }
+
+  #drawSource(source) {
+    if (!source) return;
+    const circle = [source.lat, source.lon, source.radius_km];
+    const [top, bottom] = spanOf(...circle).map((at) => this.#point(...at));
+    this.#circle(...circle);
+    stroke(this.pen, colour.suspect, 1.8);
+    this.#label(bottom, "Source, 95% likely", colour.suspect, top);
   }
 
   #line(from, to) {
@@ -223,7 +233,9 @@ export class Scope {
     this.#label(top, `${titleOf(event)} · ${phase ? last : `${aircraft_count} aircraft`}`, style);
   }
 
-  #drawEvent({ struck_lat, struck_lon, struck_radius_km, sent_to_lat, sent_to_lon }) {
+  #drawEvent(event) {
+    const { struck_lat, struck_lon, struck_radius_km, sent_to_lat, sent_to_lon } = event;
+    this.#drawSource(circleOf(event, "source"));
     this.#circle(struck_lat, struck_lon, struck_radius_km);
     stroke(this.pen, colour.text, 1.4);
     this.#label(this.#point(struck_lat, struck_lon), "Struck around here", colour.text);
@@ -240,19 +252,24 @@ export class Scope {
 
   #tag(incident) {
     const words = [nameOf(incident), offset(incident)].filter(Boolean).join(" · ");
-    this.#label(this.#point(incident.heard_lat, incident.heard_lon), words, colour.suspect);
+    const claim = incident.lat === null ? undefined : this.#point(incident.lat, incident.lon);
+    this.#label(this.#point(incident.heard_lat, incident.heard_lon), words, colour.suspect, claim);
   }
 
-  #label({ x, y }, words, style) {
+  /** Above and to the right of the point, but for the side on which `avoided` lies. */
+  #label({ x, y }, words, style, avoided) {
     const { pen } = this;
     pen.font = `600 12px ${getComputedStyle(document.body).fontFamily}`;
+    const width = pen.measureText(words).width + 14;
+    const left = avoided?.x > x ? x - 8 - width : x + 8;
+    const top = avoided?.y < y ? y + 6 : y - 27;
     pen.beginPath();
-    pen.roundRect(x + 8, y - 27, pen.measureText(words).width + 14, 21, 4);
+    pen.roundRect(left, top, width, 21, 4);
     pen.fillStyle = colour.ground;
     pen.fill();
     stroke(pen, style, 1);
     pen.fillStyle = colour.text;
-    pen.fillText(words, x + 15, y - 12);
+    pen.fillText(words, left + 7, top + 15);
   }
 }
 

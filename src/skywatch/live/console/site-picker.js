@@ -2,12 +2,13 @@
 
 import { addLand, near } from "./map.js";
 import { byId, html, quiet, render } from "./dom.js";
+import { degreesIn, metresIn } from "./figures.js";
+import { addTowns } from "./towns.js";
 
-const FOOT_M = 0.3048;
-const LIMITS = {
-  lat: ["latitude", -90, 90],
-  lon: ["longitude", -180, 180],
-  alt_m: ["height", -500, 9000],
+const FIGURES = {
+  lat: ["latitude", -90, 90, (typed) => degreesIn(typed, "NS")],
+  lon: ["longitude", -180, 180, (typed) => degreesIn(typed, "EW")],
+  alt_m: ["height", -500, 9000, metresIn],
 };
 
 const LABELS = { lat: "Latitude", lon: "Longitude", alt_m: "Metres above sea level" };
@@ -24,22 +25,6 @@ const controls = () => [
   ),
   html("button", { type: "button", id: "locate" }, "Use this device's position"),
 ];
-
-/** Takes a decimal comma, and the minus sign of a typeset page. NaN for anything else. */
-function numberIn(typed) {
-  const text = typed.trim().replace(",", ".").replace("−", "-");
-  return /^[-+]?\d+(\.\d*)?$/.test(text) ? Number(text) : NaN;
-}
-
-/** A height may name its unit. */
-function metresIn(typed) {
-  const [, figure, feet] = typed.trim().match(/^(.*?)\s*(?:m|(ft|feet|'))?$/i);
-  if (/^[1-9][.,]\d{3}$/.test(figure)) {
-    const readings = `${figure.replace(/[.,]/, "")} or ${numberIn(figure).toFixed(1)}`;
-    throw new Error(`The height ${figure} can be read in two ways. Write ${readings}.`);
-  }
-  return feet ? +(numberIn(figure) * FOOT_M).toFixed(1) : numberIn(figure);
-}
 
 export function showOutcome(tone, words) {
   Object.assign(byId("outcome"), { className: tone, textContent: words });
@@ -60,6 +45,7 @@ export class SitePicker {
     this.#map.attributionControl.setPrefix("Leaflet").addAttribution("Natural Earth");
     L.control.scale({ imperial: false }).addTo(this.#map);
     addLand(this.#map, 0);
+    addTowns(this.#map);
     this.#map.on("click", ({ latlng }) => this.#fill(latlng.lat, near(latlng.lng, 0)));
     form.lat.oninput = form.lon.oninput = () => this.#place(true);
     byId("locate").onclick = () =>
@@ -71,12 +57,22 @@ export class SitePicker {
 
   /** Throws, in words for the volunteer, unless all three fields make sense. */
   get site() {
-    const read = ([name, [words, least, most]]) => {
-      const value = (name === "alt_m" ? metresIn : numberIn)(this.#form[name].value);
+    const read = ([name, [words, least, most, figureIn]]) => {
+      const value = figureIn(this.#form[name].value);
       if (value >= least && value <= most) return [name, value];
       throw new Error(`The ${words} must be a decimal number from ${least} to ${most}.`);
     };
-    return Object.fromEntries(Object.entries(LIMITS).map(read));
+    return Object.fromEntries(Object.entries(FIGURES).map(read));
+  }
+
+  /** The fields as they stand, right or wrong. */
+  get typed() {
+    return Object.fromEntries(Object.keys(FIGURES).map((name) => [name, this.#form[name].value]));
+  }
+
+  set typed(fields) {
+    for (const [name, text] of Object.entries(fields)) this.#form[name].value = text;
+    this.#place(true);
   }
 
   show({ lat, lon, alt_m }) {
@@ -96,7 +92,7 @@ export class SitePicker {
   }
 
   #place(follow) {
-    const at = [this.#form.lat, this.#form.lon].map(({ value }) => numberIn(value));
+    const at = [degreesIn(this.#form.lat.value, "NS"), degreesIn(this.#form.lon.value, "EW")];
     if (!(Math.abs(at[0]) <= 90 && Math.abs(at[1]) <= 180)) return;
     this.#pin.setLatLng(at).addTo(this.#map);
     if (follow) this.#map.setView(at, Math.max(this.#map.getZoom(), 5));

@@ -46,6 +46,10 @@ const SYMBOLS = {
     pen.lineTo(x + 5, y - 5);
     stroke(pen, colour.jammed, 1.5);
   },
+  degraded(pen, x, y) {
+    pen.arc(x, y, 7.2, 0, 2 * Math.PI);
+    stroke(pen, colour.jammed, 1.3, [3, 2.6]);
+  },
   stale(pen, x, y) {
     for (const lean of [-3, 3]) {
       pen.moveTo(x - 3, y - lean);

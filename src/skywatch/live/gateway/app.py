@@ -51,6 +51,7 @@ _READ_QUERIES = {
     exports.export,
     incidents.incidents,
     interference.interference,
+    spells.joined,
     spells.spells,
 }
 """These call `read_query`. The rest of the API refuses any query, so that none is ignored."""

@@ -21,7 +21,7 @@ from skywatch.storage.log import Entry
 
 __all__ = ["ANY_FILE", "FILE", "AlertTables", "Search", "Window"]
 
-FILE: Final = "history-5.sqlite"
+FILE: Final = "history-6.sqlite"
 """The number changes with the tables, since a new file is simply filled from the log."""
 ANY_FILE: Final = "history-*.sqlite*"
 
@@ -42,6 +42,9 @@ CREATE TABLE IF NOT EXISTS spans# (
 CREATE INDEX IF NOT EXISTS spans_by_size# ON spans# (kind, operator, size, since);
 CREATE INDEX IF NOT EXISTS spans_by_start# ON spans# (kind, operator, since);
 CREATE TABLE IF NOT EXISTS spells# (name PRIMARY KEY, spell, crc) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS members# (
+    event, operator, aircraft, joined, spell, crc, PRIMARY KEY (event, operator, aircraft)
+) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS events# (event PRIMARY KEY, summary, crc) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS mergers# (heir, event, crc, PRIMARY KEY (heir, event)) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS noticed# (
@@ -87,7 +90,7 @@ class AlertTables(CheckedTables):
                 for delivery in step.deliveries:
                     self._add_alert(delivery, step.time)
                 for spell in spells_in(step):
-                    self._add_spell(spell)
+                    self._add_spell(spell, step.time)
                 for account in step.accounts:
                     self._add_account(account)
                 for notice in step.notices:
@@ -143,6 +146,23 @@ class AlertTables(CheckedTables):
         members = f"SELECT name FROM labels# WHERE label IN ({marks_for(events)})"
         rows = self._search(f"SELECT * FROM spells# WHERE name IN ({members})", events)
         return [_spell(row[1]) for row in rows]
+
+    def joined(self, operator: str, event: str, since: float) -> list[tuple[float, Spell]]:
+        """Returns when each of the operator's aircraft joined the event, and with which spell.
+
+        Only those that joined from that time on are given, the newest first.
+        """
+        rows = self._search(
+            "SELECT * FROM members# WHERE event = ? AND operator = ? AND joined >= ?"
+            " ORDER BY joined DESC, aircraft",
+            (event, operator, since),
+        )
+        return [(time, spell) for *_, time, name in rows if (spell := self._spell(name))]
+
+    def was_sent_event(self, operator: str, name: str) -> bool:
+        """Whether the operator was sent a notice of it, or one of its aircraft."""
+        member = self._find("members# WHERE event = ? AND operator = ?", name, operator)
+        return bool(member) or self.noticed(operator, name)
 
     def event(self, name: str) -> AreaEvent | None:
         """As its last notice left it."""
@@ -276,7 +296,7 @@ class AlertTables(CheckedTables):
             self._insert("sent#", operator, seq, time, name, number)
         self._label(name, alert.aircraft, alert.callsign, alert.area_event)
 
-    def _add_spell(self, version: Spell) -> None:
+    def _add_spell(self, version: Spell, time: float) -> None:
         known = self._spell(name := version.key)
         spell = version.after(known) if known else version
         self._replace("spells#", "name", name, _encode(spell))
@@ -285,6 +305,8 @@ class AlertTables(CheckedTables):
         self._add_span("spell", name, untold, spell.since, spell.until)
         if not known or (known.callsign, known.area_event) != (spell.callsign, spell.area_event):
             self._label(name, spell.aircraft, spell.callsign, spell.area_event)
+        for operator in spell.operators if spell.area_event else ():
+            self._insert("members#", spell.area_event, operator, spell.aircraft, time, name)
 
     def _add_notice(self, notice: Notice, time: float) -> None:
         event, name = notice.event, notice.event.area_event
@@ -297,6 +319,8 @@ class AlertTables(CheckedTables):
             self._insert("mergers#", event.merged_into, name)
             for _, member in [*self._search("SELECT * FROM labels# WHERE label = ?", [name])]:
                 self._insert("labels#", event.merged_into, member)
+            for row in [*self._search("SELECT * FROM members# WHERE event = ?", [name])]:
+                self._insert("members#", event.merged_into, *row[1:3], time, row[4])
             self._add_account(replace(self.account(name), area_event=event.merged_into))
 
     def _add_gap(self, notice: GapNotice) -> None:

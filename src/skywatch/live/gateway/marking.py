@@ -9,7 +9,6 @@ from skywatch.live.gateway.gateway import GATEWAY, json_response, read_body
 from skywatch.live.gateway.history import AlertTables
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.marks import Made, Marking, OtherNote
-from skywatch.live.gateway.searches import Search, is_area_event
 
 routes = web.RouteTableDef()
 
@@ -72,9 +71,6 @@ def _past_renewal(history: AlertTables, operator: str, name: str) -> float | Non
         return found[0].latest.renewed
     if gap := history.gap(operator, name):
         return gap.renewed
-    if is_area_event(name) and (
-        history.noticed(operator, name)
-        or history.incidents(operator, Search(area_event=name, limit=1))[0]
-    ):
+    if history.was_sent_event(operator, name):
         return event.renewed if (event := history.event(name)) else None
     raise web.HTTPNotFound(text=f"this operator was not sent {name}")

@@ -266,6 +266,27 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/GeoJson" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/area-events/{area_event}/aircraft:
+    parameters: [{ $ref: "#/components/parameters/AreaEvent" }]
+    get:
+      summary: This operator's aircraft in an area event, each once, the newest first
+      parameters: [{ $ref: "#/components/parameters/Since" }]
+      responses:
+        "200":
+          description: The first spell of each that joined from `since` on.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Dated"
+                required: [aircraft]
+                properties:
+                  aircraft:
+                    type: array
+                    items:
+                      $ref: "#/components/schemas/Spell"
+                      required: [joined]
+                      properties: { joined: { type: number, description: When it was saved as the event's. } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/area-events/{area_event}/report:
     parameters: [{ $ref: "#/components/parameters/AreaEvent" }]
     get:

@@ -45,7 +45,7 @@ class Search(Window):
         if self.callsign:
             groups.append([*map(callsign_label, _names(self.callsign, _CALLSIGN, "a callsign"))])
         if self.area_event:
-            if not is_area_event(name := self.area_event.strip().lower()):
+            if not _AREA_EVENT.fullmatch(name := self.area_event.strip().lower()):
                 raise ValueError(f"{self.area_event!r} is not an area event's ID")
             groups.append([name])
         return groups
@@ -58,10 +58,6 @@ class Search(Window):
 class SpellSearch(Search):
     def _aircraft_labels(self, text: str) -> list[str]:
         return _names(text, _ADDRESS, "an address of six hex digits; `callsign` takes callsigns")
-
-
-def is_area_event(name: str) -> bool:
-    return bool(_AREA_EVENT.fullmatch(name))
 
 
 def callsign_label(callsign: str) -> str:
