@@ -2,7 +2,7 @@
 
 A gap is told when it opens, when it has doubled, halved or spread beyond its circle, and when it
 ends. It is called restored only once its own cells are heard again, so neither a calibrator that
-forgets what was lost nor a change of regions can restore it. It is then told as it was at its worst.
+forgets what was lost nor a change of regions can restore it. It is then told at its worst.
 """
 
 from collections.abc import Iterable, Iterator
