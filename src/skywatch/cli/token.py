@@ -23,8 +23,9 @@ from skywatch.cluster.registry import TOKEN_ROLES, TokenRole
     "roles",
     type=click.Choice(TOKEN_ROLES),
     multiple=True,
-    default=TOKEN_ROLES,
-    help="Only read, also mark incidents, or also acknowledge alerts. By default, all three.",
+    default=["deliver"],
+    help="`read` only reads. `deliver`, the default, also moves its cursor in the alerts. "
+    "`mark` lets a person at the console acknowledge, dismiss and leave notes.",
 )
 @click.option("--expires", type=Expiry(), help="A span, or a date in UTC. By default, never.")
 def command(

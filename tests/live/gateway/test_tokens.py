@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from skywatch.base.packing import pack, unpack
+from skywatch.cli.token import command as make_token
 from skywatch.client import Client
 from skywatch.client.client import RefusedError
 from skywatch.cluster import edits
@@ -98,3 +99,13 @@ async def test_the_client_says_what_its_role_forbids(rig, api):
     await grant(rig, "wall", roles=["read"])
     with pytest.raises(RefusedError, match="does not have the role `deliver`"):
         await Client([str(api.gateway.make_url(""))], "wall").ack(0)
+
+
+async def test_a_token_made_with_no_options_reads_and_acknowledges_but_cannot_mark(rig, api):
+    (roles,) = (option.default for option in make_token.params if option.name == "roles")
+    await grant(rig, "plain", roles=roles)
+    incident = await spoof(rig, api, 1, WEST, "opened")
+    await (await Stream.open(api.gateway, "alerts", token="plain")).next("alert")
+    assert await api.ask("post", "/v1/alerts/ack", "plain", json={"seq": 1}) == {"seq": 1}
+    marking = {"incidents": [incident], "mark": "dismissed"}
+    assert await api.ask("post", "/v1/marks", "plain", json=marking) == 403
