@@ -21,11 +21,12 @@ from skywatch.live.scoring.agreement import agree
 from skywatch.testbed.simulator.scenario import Scenario, Source
 from skywatch.testbed.simulator.simulation import Simulation
 from skywatch.testbed.simulator.squitter import write_positions
-from tests.core.engine.test_no_fix import MODEL, by
+from tests.core.engine.test_no_fix import by
 from tests.core.intake.streams import START, counter, frames_of, real_capture, take_all
 from tests.core.intake.test_fixes import ALL_CALL, NO_FIX, VELOCITY, feed, long
 
 CROWD = range(3)
+MODEL = Model.blank(make_sites([*"abcdefghijklm"], 50.1 + np.arange(13) / 50, 8.37, 100))
 
 
 def status(nacp):
@@ -36,10 +37,10 @@ def target_state(nacp):
     return long(f"{0xEA_4288_6000_1F88 | nacp << 13:x}")
 
 
-def flying(type_code, since, until, receivers=CROWD):
+def flying(type_code, since, until, receivers=CROWD, lat=50):
     """Twice a second, the positions of an aircraft that flies north."""
     sent = np.arange(since, until, 0.5)
-    made, places = np.zeros(len(sent), FRAME), np.array([(50 + t / 600, 8.4, 9000) for t in sent])
+    made, places = np.zeros(len(sent), FRAME), np.array([(lat + t / 600, 8.4, 9000) for t in sent])
     write_positions(made, np.full(len(sent), 0x4CA001), places, (2 * sent).astype(int) % 2)
     data = [list(long(f"{type_code << 3:02x}{bytes(row[5:11]).hex()}")) for row in made["data"]]
     heard = [frames_of(START + sent + 0.02, counter(START + sent), NO_FIX, r) for r in receivers]
@@ -149,6 +150,13 @@ def test_two_feeders_can_neither_degrade_an_aircraft_nor_hide_that_it_is(nodes):
         lies = flying(11, 0, 50, liars), saying(status(9), 0, 50, liars)
         ((since, _, until),) = spells(*FALLS[fall], *lies, nodes=node)
         assert (since, until) == pytest.approx((20, 40), abs=2)
+
+
+def test_a_poor_transponder_that_shares_its_address_is_no_fall():
+    others = range(3, 13)
+    poor = flying(15, 0.2, 90, others, lat=51), saying(status(4), 0.2, 90, others)
+    listed = spells(flying(11, 0, 90), saying(status(9), 0, 90), *poor)
+    assert (listed[:, 2] < 10).all()  # until both have been placed, it passes for one aircraft
 
 
 def test_intake_passes_on_one_good_nacp_a_minute_and_all_round_a_fall():

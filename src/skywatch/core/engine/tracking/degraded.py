@@ -19,6 +19,7 @@ POLL_S: Final = 1.5
 """A change is believed at the first position that comes this long after it."""
 
 _VOID_S = 10.0  # a poll that has decided nothing by then is dropped
+_LEAP_DEGREES, _SHARED_LEAPS = 0.2, 8  # after so many, nothing tells whose a figure is
 _UNHEARD_S = 30.0  # after this long with no position, its grades are no longer known
 _WATCHED_S = 5.0  # a figure that is poor this soon after that may have fallen anywhere
 
@@ -44,7 +45,8 @@ def take_position(aircraft: Followed, body: int, receiver: int, time: float) -> 
     _vote(nic, grade, receiver, time)
     _count(nic, aircraft.witnesses, time)
     _count(nacp, aircraft.witnesses, time)
-    was_degraded, aircraft.degraded = aircraft.degraded, _has_fallen(nic) or _has_fallen(nacp)
+    was_degraded, is_alone = aircraft.degraded, aircraft.leaps < _SHARED_LEAPS
+    aircraft.degraded = is_alone and (_has_fallen(nic) or _has_fallen(nacp))
     aircraft.usual_nic = UNGRADED if aircraft.degraded or nic.polled or nacp.polled else nic.grade
     if aircraft.degraded and not was_degraded:
         aircraft.degraded_since = min(_fell(nic, time), _fell(nacp, time))
@@ -56,11 +58,19 @@ def take_position(aircraft: Followed, body: int, receiver: int, time: float) -> 
 
 
 @inner
+def take_place(aircraft: Followed, lat: float, lon: float, time: float) -> None:
+    """Count the leaps between believed places. Two aircraft that share an address take turns."""
+    moved = abs(lat - aircraft.lat) + abs(lon - aircraft.lon)
+    if moved > _LEAP_DEGREES and time < aircraft.fix_time + _VOID_S:
+        aircraft.leaps = min(aircraft.leaps + 1, _SHARED_LEAPS)
+
+
+@inner
 def describe(aircraft: Followed, listing: NoFix) -> None:
     no_fix.describe_last_fix(aircraft, listing)
     listing.since, listing.time = aircraft.degraded_since, aircraft.degraded_told
     if not aircraft.degraded:
-        listing.time = max(aircraft.nic.since, aircraft.nacp.since)
+        listing.time = max(aircraft.nic.since, aircraft.nacp.since, listing.since)
     listing.altitude_m = aircraft.last_altitude_m or math.nan
     listing.route_true_lat, listing.route_true_lon = aircraft.lat, aircraft.lon
     listing.witnesses, listing.regained = aircraft.witnesses, not aircraft.degraded

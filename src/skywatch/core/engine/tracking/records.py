@@ -91,6 +91,7 @@ class Followed(Row):
     degraded_since: Float64
     degraded_told: Float64  # the time of its last such listing
     degraded: bool
+    leaps: UInt8  # between believed places
     witnesses: UInt8  # as in its last verdict, but kept up only while it has no `usual_nic`
 
 

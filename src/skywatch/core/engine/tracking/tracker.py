@@ -172,7 +172,7 @@ def _take_verdicts(table: Array, verdicts: Rows[VerdictRow]) -> bool:
         if not is_current or not aircraft.key:
             continue
         aircraft.suspect = verdict.incident != 0
-        if aircraft.usual_nic == UNGRADED:
+        if aircraft.usual_nic == UNGRADED and verdict.witnesses:
             aircraft.witnesses = verdict.witnesses
         if aircraft.listed:
             continue
@@ -183,6 +183,8 @@ def _take_verdicts(table: Array, verdicts: Rows[VerdictRow]) -> bool:
         lat = verdict.lat if is_believed else verdict.true_lat
         lon = verdict.lon if is_believed else verdict.true_lon
         if not math.isnan(lat):
+            if is_believed and aircraft.belief:
+                degraded.take_place(aircraft, lat, lon, verdict.time)
             aircraft.lat, aircraft.lon, aircraft.fix_time = lat, lon, verdict.time
             altitude_m = pressure_altitude_m(verdict.head, int(np.int64(verdict.body)))
             aircraft.last_altitude_m = int(altitude_m) if altitude_m < HIGHEST_M else 0
