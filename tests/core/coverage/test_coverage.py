@@ -39,6 +39,24 @@ def test_connected_receivers_may_be_silent_until_aircraft_fly_in_their_sight(hei
     assert grades_at(country.after(NOBODY, EVERYONE, aircraft=aircraft), 50, 10)[-1] == grade
 
 
+def test_receivers_that_fall_silent_together_are_lost_together_under_one_aircraft():
+    left, unplugged, connected = beyond(250, 50, 10), Country(), Country()
+    for country in unplugged, connected:
+        country.after(EVERYONE, aircraft=[(50.5, 10.5, 11_000)])
+    lost = unplugged.after(left).grades
+    assert Grade.LOST in lost
+    assert np.array_equal(connected.after(left, EVERYONE).grades, lost)
+
+
+def test_a_deaf_receiver_takes_no_neighbour_with_it_whose_sky_had_emptied_before():
+    country, overhead = Country(), [(50, 10, 11_000)]
+    country.after(EVERYONE)
+    country.after(~beyond(250, 50, 10), EVERYONE, rounds=4)
+    country.after(NOBODY, EVERYONE, aircraft=overhead)
+    is_counted = country.roll.ages_s().reshape(len(LAT), -1)[:, -1] == 0
+    assert not is_counted[~beyond(250, 50, 10)].any() and is_counted[beyond(250, 50, 10)].all()
+
+
 @pytest.mark.parametrize(
     "attack", [{"claim": partial(cruise, north_km=600)}, {"type_code": 0}], ids=["spoof", "jam"]
 )

@@ -8,8 +8,8 @@ from typing import Final, NamedTuple, TypeAlias
 
 import numpy as np
 
-from skywatch.base.geo import dot, east_north_up, moved
-from skywatch.base.jit import Array, inner, jit
+from skywatch.base.geo import Point, dot, east_north_up, moved
+from skywatch.base.jit import Array, Record, inner, jit
 from skywatch.base.rows import Float32, Float64, Int32, Row, Rows, dtype_of
 from skywatch.core.engine.judging.fingerprint import link
 from skywatch.core.engine.judging.fingerprint.crowd import Mast
@@ -66,6 +66,31 @@ def foresee(network: Network, grounds: Array, near: Array, rows: Array, height_m
     return prospects
 
 
+@jit
+def silences(masts: Rows[Mast], coverage: Array, aircraft: Array, pairs: Array) -> Array:
+    """Returns the chance that each receiver, if it works, hears none of these aircraft.
+
+    An aircraft is a row of ECEF and its height. `pairs` are of a receiver and an aircraft near it.
+    """
+    chances = np.ones(len(masts))
+    for receiver, row in pairs:
+        x, y, z, height_m = aircraft[row]
+        sight, share = _link_to(masts[receiver], coverage[receiver], (x, y, z), height_m)
+        chances[receiver] *= 1.0 - sight * _HEARS_SOME[share]
+    return chances
+
+
+@inner
+def _link_to(mast: Mast, learned: Record, point: Point, height_m: float) -> tuple[float, int]:
+    """Returns the chance that the point is in sight, and the grade of the share then decoded."""
+    km = link.range_km(mast, point)
+    band = link.band_of(mast, km, height_m / 1000)
+    if band < 0:
+        return 0.0, 0
+    sight = SIGHTS[learned.sight[link.sector_of(mast, point), band]]
+    return float(sight), int(learned.share[link.ring_of(km, 0)])
+
+
 @inner
 def _listen(
     network: Network, ground: Array, near: Array, height_m: float, links: Rows[_Link], out: Prospect
@@ -82,18 +107,15 @@ def _listen(
             if receiver < 0:
                 break
             mast, learned = network.masts[int(receiver)], network.coverage[receiver]
-            km = link.range_km(mast, point)
-            band = link.band_of(mast, km, height_m / 1000)
-            if band < 0:
+            sight, share = _link_to(mast, learned, point, height_m)
+            if not sight:
                 continue
-            sight = SIGHTS[learned.sight[link.sector_of(mast, point), band]]
-            share = learned.share[link.ring_of(km, 0)]
             chance = sight * _HEARS_SOME[share]
             some, each = _with_one(some, chance), _with_one(each, sight * SHARES[share])
             out.witnesses += chance
             if network.islands[receiver] and count < _MOST_LINKS:
                 away = point[0] - mast.x, point[1] - mast.y, point[2] - mast.z
-                new = links[count]
+                new, km = links[count], link.range_km(mast, point)
                 new.east, new.north = dot(away, east) / (1000 * km), dot(away, north) / (1000 * km)
                 new.chance, new.island = chance, network.islands[receiver]
                 new.weight = chance * chance / network.variances_m2[receiver]

@@ -1,14 +1,16 @@
 """Who is listening, and from that, coverage.
 
 A receiver under an empty sky sends nothing, just like one whose antenna has fallen. So one that is
-connected and silent still counts, until an aircraft flies near it. Time is counted in rounds, so
-that a pause of this process blames no receiver.
+connected and silent still counts, until there are aircraft that it would very probably have heard.
+That goes by the same model as the map. Time is counted in rounds, so that a pause of this process
+blames no receiver.
 """
 
 from collections import deque
 from typing import Final
 
 import numpy as np
+import scipy
 
 from skywatch.base.geo import EQUATOR_RADIUS_M
 from skywatch.base.jit import Array
@@ -22,9 +24,13 @@ from skywatch.core.model.sites import make_sites
 ROUND_S: Final = 5.0
 SILENT_ROUNDS: Final = 2
 """Long enough for a feeder to find another ingest node."""
-EARSHOT_M: Final = 120e3
+DEAF_CHANCE: Final = 0.1
+"""A silent receiver is taken for deaf if a working one would be silent less often than this."""
+TOGETHER_M: Final = 300e3
+"""So are those this near to it that fell silent when it did, since one outage takes them all."""
 
 _IN_SIGHT_M = 4000.0  # a lower aircraft may be behind a hill, or about to land
+_ALIKE_M = 40e3  # aircraft that are this close are in sight together, or hidden together
 _UNSQUASH = np.array([1.0, 1.0, 1.003364])  # makes the Earth a sphere
 _ROUNDS = np.dtype([(name, "f8") for name in ("sent", "connected", "overflown", "counted")])
 
@@ -35,6 +41,7 @@ class Roll:
         self._round = 0
         self._last: Array = np.zeros(0, _ROUNDS)  # by receiver: the round in which it last was so
         self._places: deque[Array] = deque(maxlen=1024)  # `observe` may be in another thread
+        self._skies: deque[Array] = deque(maxlen=SILENT_ROUNDS + 1)  # the last rounds' places
         self._recalled: Array = np.zeros(0, _ROUNDS)  # may have receivers that the model lacks yet
 
     def ages_s(self) -> Array:
@@ -69,8 +76,11 @@ class Roll:
         self._round += 1
         last, recent = self._last, self._round - SILENT_ROUNDS
         last["sent"][sending] = last["connected"][connected] = self._round
-        last["overflown"][self._survey.within(self._aircraft(), EARSHOT_M)] = self._round
-        is_idle = (last["connected"] > recent) & (last["overflown"] < last["sent"] - 1)
+        is_idle = (last["connected"] > recent) & (last["overflown"] < last["sent"])
+        silent = np.flatnonzero(is_idle & ~sending)
+        chances = self._survey.silence_chances(model, silent, self._aircraft())
+        deaf = self._fell_silent_with(silent[chances < DEAF_CHANCE], silent)
+        last["overflown"][deaf], is_idle[deaf] = self._round, False
         is_sound = model.radios["state"] <= RadioState.GAIN_CHANGED
         listening = is_sound & ((last["sent"] > recent) | is_idle)
         last["counted"][listening] = self._round
@@ -82,8 +92,34 @@ class Roll:
         usual_s = USUAL_S if self._round > SILENT_ROUNDS else ROUND_S  # feeders may be redialling
         return self._survey.grade(model, ago_s == 0, ago_s < usual_s, now)
 
+    def _fell_silent_with(self, deaf: Array, silent: Array) -> Array:
+        """Returns those of `silent` that last sent within a round of a deaf one near them."""
+        assert self._survey
+        places, sent = self._survey.sites.places, self._last["sent"]
+
+        def points(rows: Array) -> Array:
+            """Those that go together are less than 1 apart on every axis."""
+            sites = (places[axis][rows] / TOGETHER_M for axis in "xyz")
+            return np.column_stack([*sites, sent[rows] / 1.5])
+
+        known = scipy.spatial.KDTree(points(deaf))
+        apart, _ = known.query(points(silent), p=np.inf, distance_upper_bound=1)
+        return np.asarray(silent[np.isfinite(apart)])
+
     def _aircraft(self) -> Array:
+        """Returns ECEF and heights. An outage hides its own aircraft, so earlier rounds count."""
         places = [self._places.popleft() for _ in range(len(self._places))]
-        points = np.concatenate([np.zeros((0, 3)), *places])
-        heights_m = np.linalg.norm(points * _UNSQUASH, axis=1) - EQUATOR_RADIUS_M
-        return np.asarray(points[heights_m > _IN_SIGHT_M])
+        self._skies.append(_apart(np.concatenate([np.zeros((0, 3)), *places])))
+        points = _apart(np.concatenate([*self._skies][::-1]))
+        return np.column_stack([points, _heights_m(points)])
+
+
+def _apart(points: Array) -> Array:
+    """Returns one for each block of airspace that has any in sight."""
+    points = points[_heights_m(points) > _IN_SIGHT_M]
+    blocks = (points // _ALIKE_M) @ [1 << 20, 1 << 10, 1]
+    return np.asarray(points[np.unique(blocks, return_index=True)[1]])
+
+
+def _heights_m(points: Array) -> Array:
+    return np.asarray(np.linalg.norm(points * _UNSQUASH, axis=1) - EQUATOR_RADIUS_M)

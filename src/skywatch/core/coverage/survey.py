@@ -11,7 +11,7 @@ import scipy
 from skywatch.base import hexagons
 from skywatch.base.jit import Array
 from skywatch.core.coverage.grades import FLOORS_FT, RESOLUTIONS_KM, Coverage, Grade
-from skywatch.core.coverage.prospects import Network, foresee
+from skywatch.core.coverage.prospects import Network, foresee, silences
 from skywatch.core.engine.judging.fingerprint.crowd import crowd_of
 from skywatch.core.engine.sequencing.position.cpr import FOOT_M
 from skywatch.core.model.model import Model
@@ -24,6 +24,7 @@ BLIND_CHANCE, WELL_HEARD_CHANCE = 0.5, 0.9
 
 _REACH_M = 480e3
 _NEAREST_HOMES, _FROM_A_HOME = 96, 4  # a home is a cell that has receivers
+_NEAREST_AIRCRAFT = 16
 _PHASES = 6  # a cell near which no receiver has come or gone is graded in one round of this many
 _VOUCHED_S = 30.0
 _COVERED_CHANCE = 0.9
@@ -60,10 +61,19 @@ class Survey:
             grades[blind[was_heard], band] = Grade.LOST
         return Coverage(now, self.cells, grades.copy())
 
-    def within(self, points: Array, reach_m: float) -> Array:
-        """Marks the receivers that are about this near to any of these ECEF points."""
-        away_m, _ = scipy.spatial.KDTree(points).query(self._homes.data, 1, 0, 2, reach_m)
-        return np.asarray(np.isfinite(away_m)[self._home_of])
+    def silence_chances(self, model: Model, rows: Array, aircraft: Array) -> Array:
+        """Returns the chance that each of these receivers, if it works, hears no such aircraft.
+
+        An aircraft is a row of ECEF and its height.
+        """
+        masts = self._masts[rows]
+        sites = np.column_stack([masts[axis] for axis in "xyz"])
+        away_m, near = scipy.spatial.KDTree(aircraft[:, :3]).query(
+            sites, _NEAREST_AIRCRAFT, distance_upper_bound=_REACH_M
+        )
+        is_near = np.isfinite(away_m)
+        pairs = np.column_stack([is_near.nonzero()[0], near[is_near]])
+        return silences(masts, model.cells.coverage[rows], aircraft, pairs)
 
     def _due(self, states: Array) -> Array:
         """The cells to grade, given a column for each receiver of what it is now."""

@@ -6,7 +6,7 @@ import { Resource } from "./resource.js";
 const EVERY_MS = 2000;
 const MOST_LISTED = 500;
 const EFFECTS = { spoofed: "Spoofed", no_fix: "No fix", degraded: "Degraded fix" };
-const ENDINGS = { recovered: "Recovered", unheard: "Not seen to recover. Last heard" };
+const ENDINGS = { recovered: "Recovered", unheard: "Last heard" };
 
 /** The aircraft that have joined each area event since it was marked. */
 export class Newcomers {
@@ -77,7 +77,7 @@ export const keyOf = ({ aircraft, effect, since }) => `${aircraft} ${effect} ${s
 
 export function spellCard(spell) {
   const { effect, since, until, ending, area_event, lat, lon, radius_km, altitude_ft } = spell;
-  const lasted = until === null ? ", and it goes on" : ` for ${span(until - since)}`;
+  const lasted = until === null ? ", and it goes on" : ` for ${span(until - since)}${ending === "unheard" ? " or more" : ""}`;
   const struck = [place(lat, lon, radius_km), feet(altitude_ft)].filter(Boolean).join(", ");
   const line = (...parts) => html("p", { class: "line" }, parts);
   return html(
