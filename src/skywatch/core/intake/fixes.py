@@ -84,7 +84,7 @@ def is_unplaced(table: Array, frame: Record, is_witness: bool, keeps_nacp: bool)
     fix.whereabouts = _whereabouts(frame.data, is_long, fix.whereabouts)
     if fix.whereabouts != _ALOFT:
         return False
-    if is_long and keeps_nacp and _is_nacp_wanted(fix, frame):
+    if is_long and keeps_nacp and frame.data[4] >> 3 >= 29 and _is_nacp_wanted(fix, frame):
         return True
     # One feed's positions excuse only its own frames, so that it cannot hide an aircraft.
     placed = fix.placed - (0.0 if frame.receiver == fix.feed else fix.lead_s)
