@@ -29,6 +29,7 @@ from rich.table import Table
 from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.model.clocks import CLOCK, Proof
+from skywatch.migrations.clocks import upgraded
 from skywatch.testbed.evaluation.figures import figures
 from skywatch.testbed.evaluation.grade import Grade, grade, pool, read_results
 from skywatch.testbed.evaluation.report import shown
@@ -140,7 +141,7 @@ def run(python: Path | None, trial: Trial) -> tuple[Grade, Array]:
             judge_recording.judge(folder)
         (verdicts, alerts), clocks = (
             read_results(folder),
-            np.load(folder / "clocks.npy").view(CLOCK),
+            upgraded(np.load(folder / "clocks.npy")).view(CLOCK),
         )
     result = grade(truth_of(simulation, pa.concat_tables(messages)), verdicts, alerts)
     result.false_incidents = [

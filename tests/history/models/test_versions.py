@@ -3,6 +3,7 @@ import zlib
 import numpy as np
 import pytest
 
+from skywatch.base import edition
 from skywatch.base.errors import FormatError
 from skywatch.cluster.backups.folder import SavedLogs
 from skywatch.cluster.logs import CALIBRATION, CELLS
@@ -11,6 +12,7 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RADIO
 from skywatch.history.models.parts import read_calibration, read_cells
 from skywatch.history.models.versions import NO_VERSION, Versions, decode_version, next_version
+from skywatch.migrations.clocks import as_written
 from tests.cluster.released.samples import unpack
 from tests.storage.log.fake import World
 
@@ -77,6 +79,18 @@ def test_a_part_in_another_layout_reads_as_never_learned():
     clocks, radios = read_calibration(version)
     assert clocks.dtype == CLOCK and not clocks["island"].any()
     assert np.isnan(radios["gain_db"]).all()
+
+
+def test_clocks_cross_a_rolling_upgrade_in_the_last_release_s_layout(tmp_path, monkeypatch):
+    with SavedLogs.reading(unpack("d751e578", tmp_path) / "backup") as logs:
+        version = NO_VERSION
+        for number in logs.span(CALIBRATION):
+            version = decode_version(version, number, logs.get(CALIBRATION, number))
+    stored, clocks = version.arrays["clocks"], read_calibration(version)[0]
+    assert clocks.dtype == CLOCK and clocks["island"].any() and not clocks["direct"].any()
+    monkeypatch.setattr(edition, "in_force", 2)
+    assert as_written(clocks).dtype == stored.dtype
+    assert as_written(clocks).tobytes() == stored.tobytes()
 
 
 def test_the_last_release_s_model_logs_and_saved_model_are_read(tmp_path):

@@ -37,6 +37,7 @@ def round_clocks(clocks: Array, last: Array) -> None:
             clock.noise_m = _near(clock.noise_m, old.noise_m)
             clock.bias_m = _near(bias_m, old.bias_m)
             clock.wander_m_s = _near(clock.wander_m_s, old.wander_m_s)
+            clock.slips_hz = _near(clock.slips_hz, old.slips_hz)
             clock.hidden_m = _near(clock.hidden_m, old.hidden_m)
             clock.sunk_m = _within(clock.sunk_m, old.sunk_m, _SUNK_SLACK_M)
             clock.taught_up = _within(clock.taught_up, old.taught_up, _STEEPNESS_SLACK)

@@ -1,11 +1,12 @@
 """Each receiver's clock, as far as other aircraft vouch for it."""
 
+import math
 from enum import IntEnum
 
 import numpy as np
 from numpy.lib.recfunctions import repack_fields
 
-from skywatch.base.exact import sin_cos
+from skywatch.base.exact import atan2_degrees, sin_cos
 from skywatch.base.geo import LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner
 
@@ -72,6 +73,7 @@ class Proof(IntEnum):
 _SAMPLED_WHOLLY = 8000  # receivers
 _WARMING_M_S2 = 0.02  # a rate follows the temperature. One real clock in ten strays faster.
 _USELESS_M = 7000.0
+_MAY_HAVE_SLIPPED = 0.1  # a chance. No sigma covers a step, which may be of any size.
 
 UNTRIED_SITE_M = 2000.0
 """One sigma, of a site that no traffic has confirmed."""
@@ -111,6 +113,8 @@ CLOCK = np.dtype(
         ("share", "f4"),  # the share of this receiver's copies that calibration wants
         ("proof", "u2"),  # Proof
         ("state", "u2"),  # ClockState; wide enough to leave no padding, since models are hashed
+        ("direct", "u4"),  # a bit for each sector from which it is known to hear no reflection
+        ("slips_hz", "f4"),  # how often it is expected to step
     ],
     align=True,
 )
@@ -165,6 +169,17 @@ def _is_tied_to(clock: Record, tile: int) -> bool:
 
 
 @inner
+def sector_of(east: float, north: float) -> int:
+    return math.floor(atan2_degrees(east, north) * SECTORS / 360.0 + 0.5) % SECTORS
+
+
+@inner
+def may_echo(clock: Record, east: float, north: float) -> bool:
+    """Whether a copy from this direction may be a reflection, and so up to 3 us from the line."""
+    return not clock.direct >> sector_of(east, north) & 1
+
+
+@inner
 def site_variance_m2(site_m2: Array, east: float, north: float, up: float) -> float:
     """What a site's covariance adds to a range whose direction differs so from the usual one.
 
@@ -197,4 +212,5 @@ def variance_m2(clock: Record, time: float) -> float:
 @inner
 def is_spent(clock: Record, time: float) -> bool:
     """Whether it has coasted until it is of no use. That takes ten minutes at most."""
-    return variance_m2(clock, time) > _USELESS_M * _USELESS_M
+    slipped = clock.slips_hz * (time - clock.vouched) > _MAY_HAVE_SLIPPED
+    return bool(slipped or variance_m2(clock, time) > _USELESS_M * _USELESS_M)

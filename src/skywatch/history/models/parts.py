@@ -2,7 +2,7 @@
 
 The calibration log holds clocks, radios and zones, and names an entry of the cells log, which holds
 the sites and the cells. A part that another release lacked, or laid out differently, is read as
-never learned, but for the clocks of engines 1 to 3.
+never learned, but for the clocks of earlier engines.
 """
 
 import asyncio
@@ -16,17 +16,15 @@ from skywatch.base import edition
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.core.model.cells import FIRST_LASTING, NO_SHADES, Cells, blank_cells
-from skywatch.core.model.clocks import CLOCK, UNTRIED_SITE_M, ClockState, Proof, unknown_clocks
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RADIO, as_stored
 from skywatch.core.model.sites import Sites
 from skywatch.core.model.zones import ZONE, no_zones
 from skywatch.history.models.source import Source
 from skywatch.history.models.versions import Version, Versions
+from skywatch.migrations.clocks import upgraded
 
 _DUE_POLL_S: Final = 0.1
-_EARLIER_FIT_M: Final = 280.0  # the vaguest site that was ever adopted, each way
-_DROPPED_FIELDS: Final = {"site_m", "unseen_m", "fitted", "strangers"}  # of engine 3's clocks
 
 
 class Saved(NamedTuple):
@@ -94,33 +92,9 @@ def read_cells(version: Version) -> tuple[Sites, Cells]:
 def read_calibration(version: Version) -> tuple[Array, Array]:
     clocks, radios = version.arrays["clocks"], version.arrays["radios"]
     return (
-        clocks if clocks.dtype == CLOCK else _earlier_clocks(clocks),
+        upgraded(clocks),
         radios if radios.dtype == RADIO else as_stored(radios),
     )
-
-
-def _earlier_clocks(earlier: Array) -> Array:
-    """A clock counts as tried nowhere and tied to nothing, unless its engine noted otherwise.
-
-    None before 4 surveyed a site, so none is proven.
-    """
-    clocks = unknown_clocks(len(earlier))
-    had = {name: earlier[name] for name in earlier.dtype.names or ()}
-    if (
-        not {"island", "island_s", "state"}
-        <= had.keys()
-        <= {*(CLOCK.names or ()), *_DROPPED_FIELDS}
-    ):
-        return clocks
-    clocks["untried"], clocks["untied"] = np.iinfo(np.uint32).max, -1
-    for name in had.keys() - _DROPPED_FIELDS:
-        clocks[name] = had[name]
-    fitted = had.get("fitted", clocks["state"] == ClockState.RELOCATED)
-    unseen_m = np.where(fitted, 0.0, had.get("unseen_m", UNTRIED_SITE_M))
-    site_m = np.hypot(had.get("site_m", _EARLIER_FIT_M * fitted), unseen_m)
-    clocks["proof"] = np.where(fitted, Proof.FOUND, Proof.LISTED)
-    clocks["site_m2"] = np.outer(site_m**2, [1.0, 0.0, 1.0, 1.0])
-    return clocks
 
 
 def _read_zones(version: Version) -> Array:

@@ -31,6 +31,7 @@ from skywatch.history.models.versions import Version, Versions, next_version
 from skywatch.live.learning import learner, surveyor
 from skywatch.live.learning.volunteers import Desk, rows_on_probation
 from skywatch.live.scoring.training import FOR_CALIBRATOR, Receiver
+from skywatch.migrations.clocks import as_written
 from skywatch.storage.log import Duty, Log, Trimmed, Writer
 
 WHOLE_EVERY: Final = 60
@@ -187,6 +188,7 @@ class _Tenure:
                 await self._revised.wait()
             self._revised.clear()
             arrays = {name: getattr(self.model, name) for name in ("clocks", "radios", "zones")}
+            arrays["clocks"] = as_written(arrays["clocks"])
             last, entry = await asyncio.to_thread(
                 next_version, last, arrays, WHOLE_EVERY, self._made, self._cells
             )

@@ -15,6 +15,7 @@ from skywatch.core.model.clocks import (
     are_tied,
     arrival_m,
     is_spent,
+    may_echo,
     site_variance_m2,
     variance_m2,
 )
@@ -51,6 +52,7 @@ COMPARISON = np.dtype(
         ("hearers", "u2"),
         ("proof", "u1"),  # of the less certain site
         ("tied", "?"),
+        ("direct", "?"),  # neither says that it may be hearing a reflection
     ],
     align=True,
 )
@@ -113,20 +115,22 @@ def _compare(copies: Array, hearers: Array, clocks: Array, now: float, found: Ar
         one, two = clocks[a.receiver], clocks[b.receiver]
         spent = is_spent(one, now) or is_spent(two, now)
         if a.message == b.message and one.island == two.island and not spent:
-            (one_m, one_m2), (two_m, two_m2) = _sent(a, one, now), _sent(b, two, now)
+            one_m, one_m2, one_echoes = _sent(a, one, now)
+            two_m, two_m2, two_echoes = _sent(b, two, now)
             each, count = found[count], count + 1
             each.time, each.one, each.two = now, a.receiver, b.receiver
             each.error_m, each.echo_m = one_m - two_m, (a.echo_s - b.echo_s) * LIGHT_M_S
             each.tied, each.hearers = are_tied(one, two), hearers[a.message]
             each.stated_m = math.sqrt(one_m2 + two_m2 + _SEAM_M**2 * (not each.tied))
             each.age_s = now - min(one.vouched, two.vouched)
+            each.direct = not (one_echoes or two_echoes)
             each.hidden_m, each.proof = max(one.hidden_m, two.hidden_m), min(one.proof, two.proof)
     return count
 
 
 @inner
-def _sent(copy: Record, clock: Record, now: float) -> tuple[float, float]:
-    """When the clock says that the message was sent, in metres, and the variance that it states."""
+def _sent(copy: Record, clock: Record, now: float) -> tuple[float, float, bool]:
+    """Returns when the clock says that it was sent, that time's variance, and if it may echo."""
     place = copy.x, copy.y, copy.z
     line, (east, north, up) = minus(place, (clock.x, clock.y, clock.z)), east_north_up(place)
     range_m = math.sqrt(dot(line, line))
@@ -136,4 +140,5 @@ def _sent(copy: Record, clock: Record, now: float) -> tuple[float, float]:
         dot(line, north) / range_m - clock.taught_north,
         dot(line, up) / range_m - clock.taught_up,
     )
-    return arrival_m(clock, copy.reading_s) - range_m, variance_m2(clock, now) + site_m2
+    echoes = may_echo(clock, dot(line, east), dot(line, north))
+    return arrival_m(clock, copy.reading_s) - range_m, variance_m2(clock, now) + site_m2, echoes

@@ -9,6 +9,7 @@ from skywatch.core.engine.samples import Training
 from skywatch.core.learning.clocks import islands, succession, vantage
 from skywatch.core.learning.clocks.acquire import acquire, new_scratch
 from skywatch.core.learning.clocks.adjust import SEARCH, TERM, UNKNOWN, adjust
+from skywatch.core.learning.clocks.bearings import Bearings
 from skywatch.core.learning.clocks.coasting import carry_on
 from skywatch.core.learning.clocks.health import age, report
 from skywatch.core.learning.clocks.offsets import Surveyor
@@ -28,6 +29,10 @@ _LONGEST_SILENCE_S: Final = 12.0  # a large island's rates can be 12 m/s out
 _OUTLAST_SILENCE: Final = [
     "share",
     "findings",
+    "direct",
+    "echoing",
+    "slips",
+    "lined_s",
     "published_island",
     "reading_s",
     "anchored",
@@ -50,7 +55,7 @@ class ClockCalibrator:
         self._oldest = self._newest = 0.0  # when the samples in use were sent
         self._open_window(len(sites.ids))
         self._surveyor = Surveyor(len(sites.ids))
-        self._tie_history = TieHistory()
+        self._tie_history, self._bearings = TieHistory(), Bearings()
         self._sites = SiteSurveyor()
         self.add_sites(sites)
 
@@ -70,6 +75,7 @@ class ClockCalibrator:
         keep_sites(self._tracks[known:], self._clocks[known:])
         self._surveyor.add_sites(sites.places)
         self._sites.add_sites(sites.places, self._tracks)
+        self._bearings.add_sites(len(self._tracks))
         self._scratch = new_scratch(len(self._tracks))
         if capacity(len(self._tracks)) > len(self._window.copies):
             self._open_window(len(self._tracks))
@@ -96,6 +102,7 @@ class ClockCalibrator:
         self._tie_history.age(self._tracks["ties"], now)
         self._follow()
         self._sites.survey(self._window, self._tracks, now)
+        self._bearings.review(self._tracks, now)
         due = np.zeros(len(self._tracks), np.bool_)
         age(self._tracks, now, elapsed_s, due)
         self._acquire(np.flatnonzero(due), now)
@@ -137,7 +144,15 @@ class ClockCalibrator:
 
     def _follow(self) -> None:
         tracks, terms, unknowns = self._tracks, self._terms, np.zeros(len(self._tracks), UNKNOWN)
-        count = watch(self._window, tracks, self._checked, self._scratch, terms, unknowns)
+        count = watch(
+            self._window,
+            tracks,
+            self._bearings.sectors,
+            self._checked,
+            self._scratch,
+            terms,
+            unknowns,
+        )
         self._checked = int(self._window.written["messages"][0])
         adjust(tracks, terms[:count], unknowns, np.zeros(len(tracks), SEARCH))
 

@@ -15,11 +15,13 @@ from skywatch.base.geo import LIGHT_M_S, Point, dot, east_north_up, minus, moved
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.learning.clocks.tracks import line_variance_m2
 from skywatch.core.learning.clocks.window import Basis, Window, copy_at, point_of
-from skywatch.core.model.clocks import Proof, site_variance_m2
+from skywatch.core.model.clocks import Proof, sector_of, site_variance_m2
 
 OUTLIER_SIGMAS: Final = 4.0
 FIXING: Final = 3
 """So many receivers fix a position by themselves."""
+ECHO_M2: Final = 600.0**2
+"""Added to the variance of a copy from a bearing that is known to echo."""
 
 _HONEST_M: Final = 60.0
 _LATENCY_S: Final = 0.35  # an honest position is this stale or early, one sigma
@@ -37,6 +39,8 @@ WITNESS = np.dtype(
         ("up", "f8"),
         ("weight", "f8"),  # 1 / variance of `sent_m`
         ("receiver", "i8"),
+        ("sector", "u1"),  # of that direction
+        ("echoes", "?"),  # its copies from there are known to be reflections
         ("agrees", "?"),
         ("confirms", "?"),  # it agrees, and the others were sure enough for that to mean something
     ],
@@ -87,7 +91,9 @@ def gather(
             arrival_s = track.island_s + (copy.reading_s - track.reading_s) * track.rate
             witness.sent_m = arrival_s * LIGHT_M_S - range_m
             variance_m2 = track.noise_m2 + line_variance_m2(track, message.time) + height_m2
-            variance_m2 += _site_m2(track, witness)
+            witness.sector = sector_of(witness.east, witness.north)
+            witness.echoes = track.echoing >> witness.sector & 1
+            variance_m2 += _site_m2(track, witness) + ECHO_M2 * witness.echoes
             witness.weight, witness.receiver = 1.0 / variance_m2, copy.receiver
             count += 1
     return count
@@ -151,6 +157,16 @@ def relocate(window: Window, tracks: Array, message: Record, island: int, witnes
 def refit(witnesses: Array, fit: Consensus, error_m: float) -> Consensus:
     """The same witnesses' consensus, if the claim may be this far out."""
     return fit if fit.loose else _fit(witnesses, _isotropic(error_m), False)
+
+
+@inner
+def as_claimed(message: Record, witnesses: Array, fit: Consensus) -> Consensus:
+    """The fit of every witness to an honest claim, given their consensus. This spoils them."""
+    if fit.agreeing == len(witnesses) and not fit.loose:
+        return fit
+    for witness in witnesses:
+        witness.agrees = True
+    return _fit(witnesses, _honest(message), False)
 
 
 @inner

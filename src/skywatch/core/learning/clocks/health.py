@@ -24,6 +24,9 @@ _COAST_S: Final = 120.0
 _TRIAL_S: Final = 30.0  # for a new line to be vouched for
 _FORGIVE_S: Final = 90.0
 _SETTLING_S: Final = 900.0  # a moving site can go minutes without a refit that succeeds
+_SLIPS_REMEMBERED_S: Final = 3600.0
+_USUAL_SLIPS, _USUAL_SLIPS_IN_S = 1.0, 9000.0  # taken as seen, before any clock has been watched
+_OTHERS_SLIPS: Final = 0.5  # the whole network's rate counts for so many of a clock's own
 _BRIDGE_EVERY_S: Final = 2.0
 _MAX_BIAS_M: Final = 400.0
 _LEAST_BIAS_M: Final = 15.0
@@ -42,9 +45,12 @@ def age(tracks: Array, now: float, elapsed_s: float, due: Array) -> None:
     """Let time pass, and mark the clocks that are due for a fit."""
     fade = math.exp(-elapsed_s / _FORGIVE_S)
     settling = math.exp(-elapsed_s / _SETTLING_S)
+    remembered = math.exp(-elapsed_s / _SLIPS_REMEMBERED_S)
     for receiver in range(len(tracks)):
         track = tracks[receiver]
         track.faults *= fade
+        track.slips *= remembered
+        track.lined_s = track.lined_s * remembered + elapsed_s * is_fresh(track, now)
         track.moves *= settling if track.moves > MOVING else fade
         if track.island and _has_lapsed(track, now):
             track.island, track.due = 0, now
@@ -77,6 +83,9 @@ def _set_share(track: Record, elapsed_s: float) -> None:
 
 @kernel
 def report(tracks: Array, places: Array, now: float, clocks: Array) -> None:
+    slips, lined_s = _USUAL_SLIPS, _USUAL_SLIPS_IN_S
+    for track in tracks:
+        slips, lined_s = slips + min(track.slips, 1.0), lined_s + track.lined_s
     for receiver in range(len(tracks)):
         track, clock = tracks[receiver], clocks[receiver]
         state = _state(track, places[receiver], now)
@@ -88,6 +97,8 @@ def report(tracks: Array, places: Array, now: float, clocks: Array) -> None:
             clock.site_m2[index] = track.site_m2[index]
         if ClockState.CALIBRATED.value <= state.value <= ClockState.COASTING.value:
             _describe(track, now, clock)
+            others_s = _OTHERS_SLIPS * lined_s / slips
+            clock.slips_hz = (track.slips + _OTHERS_SLIPS) / (track.lined_s + others_s)
         track.prompted, track.borders = 0, False
 
 
@@ -119,7 +130,7 @@ def _state(track: Record, place: Record, now: float) -> ClockState:
 @inner
 def _describe(track: Record, now: float, clock: Record) -> None:
     clock.reading_s, clock.island_s, clock.rate = track.reading_s, track.island_s, track.rate
-    clock.island, clock.vouched = track.island, vouched_at(track)
+    clock.island, clock.vouched, clock.direct = track.island, vouched_at(track), track.direct
     clock.noise_m = math.sqrt(track.noise_m2 * (1.0 + _TAILS * track.outliers))
     lasting_m2 = line_variance_m2(track, min(now, clock.vouched + 2.0)) + track.lag_m**2
     lasting_m2 += site_error_m(track) ** 2

@@ -15,6 +15,7 @@ from skywatch.core.learning.clocks.window import (
     message_of,
     point_of,
 )
+from skywatch.core.model.clocks import sector_of
 
 HISTORY_S: Final = 30.0
 _VAGUE_M: Final = 400.0  # a peg less sure than this is no use
@@ -132,8 +133,10 @@ def take_pegs(
             continue
         fit = agree(message, others, believed)
         if fit.agreeing:
-            axes = east_north_up(point_of(message))
-            _, east, north, up = sight(message, tracks[copy.receiver], axes)
+            axes, track = east_north_up(point_of(message)), tracks[copy.receiver]
+            _, east, north, up = sight(message, track, axes)
+            if track.echoing and track.echoing >> sector_of(east, north) & 1:
+                continue
             peg = pegs[count]
             peg.variance_m2 = expected(fit, east, north)[1] + (up * message.height_m) ** 2
             (peg.x, peg.y, peg.z), sent_m = located(fit, message, axes)

@@ -63,6 +63,10 @@ TRACK = np.dtype(
         # Its health.
         ("ties", TIES),
         ("vantage", VANTAGE),
+        ("direct", "u4"),  # as in CLOCK
+        ("echoing", "u4"),  # a bit for each sector from which it hears reflections
+        ("slips", "f4"),  # lines lost, fading over an hour
+        ("lined_s", "f4"),  # and the time for which it had one
         ("vouched", "f8", VOUCHERS),  # when each of `vouchers` last agreed, latest first
         ("vouchers", "u4", VOUCHERS),
         ("honest_by", "u4"),  # the later of them
@@ -230,7 +234,7 @@ def lose(track: Record, time: float) -> None:
     """Give up the line. The more often that happens, the longer the next must be seen to hold."""
     track.island, track.since = 0, time
     track.due = time + min(2.0 * 2.0**track.faults, _LONGEST_WAIT_S)
-    track.faults += 1.0
+    track.faults, track.slips = track.faults + 1.0, track.slips + 1.0
 
 
 @kernel

@@ -81,7 +81,7 @@ def note(tracks: Array, witnesses: Array, sent_m: float, honest: bool) -> None:
             vantage.en += (en / (count - 1) - vantage.en) / vantage.copies
             vantage.nn += (nn / (count - 1) - vantage.nn) / vantage.copies
         if witness.confirms and honest and witness.east**2 + witness.north**2 > _LEVEL**2:
-            vantage.sectors[0] |= _sector_bit(witness)
+            vantage.sectors[0] |= 1 << witness.sector
 
 
 @inner
@@ -105,12 +105,6 @@ def _height_sums(tracks: Array, witnesses: Array, sent_m: float) -> tuple[float,
         er, nr, ur = er + k * e * r, nr + k * n * r, ur + k * u * r
     as_east, as_north, information = solve((ee, en, nn, eu, nu, uu, 0.0), _USUAL_MISFIT_M**2)
     return information, ur - as_east * er - as_north * nr
-
-
-@inner
-def _sector_bit(witness: Record) -> int:
-    circles = math.atan2(witness.east, witness.north) / math.tau
-    return 1 << math.floor(circles * SECTORS + 0.5) % SECTORS
 
 
 @inner

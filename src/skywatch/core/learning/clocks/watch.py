@@ -8,7 +8,7 @@ from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine.judging.timing import fix
 from skywatch.core.engine.judging.timing.ranges import altitude_m
-from skywatch.core.learning.clocks import succession, ties, vantage
+from skywatch.core.learning.clocks import bearings, succession, ties, vantage
 from skywatch.core.learning.clocks.acquire import Scratch
 from skywatch.core.learning.clocks.adjust import add_terms
 from skywatch.core.learning.clocks.collusion import note_dissent
@@ -18,6 +18,7 @@ from skywatch.core.learning.clocks.consensus import (
     Consensus,
     against_others,
     agree,
+    as_claimed,
     gather,
     refit,
     relocate,
@@ -56,7 +57,13 @@ _RESTART_S: Final = 10.0  # the most that a counter may slip against server time
 
 @kernel
 def watch(
-    window: Window, tracks: Array, first: int, scratch: Scratch, terms: Array, unknowns: Array
+    window: Window,
+    tracks: Array,
+    sectors: Array,
+    first: int,
+    scratch: Scratch,
+    terms: Array,
+    unknowns: Array,
 ) -> int:
     """Check the messages from serial number `first` on. Returns how many `terms` they gave."""
     count, last, witnesses = 0, window.written[0].messages, scratch.witnesses
@@ -82,9 +89,13 @@ def watch(
                 _judge(tracks, message, present, fit, wary)
                 add_terms(terms[count:], unknowns, present, wary, message.time)
                 count += fit.agreeing
-                _note_fixed(tracks, message, present)
             elif _fit_no_place(tracks, message, present, scratch.ranges):
                 _accuse_all(tracks, message, present)
+            agreeing = _agreeing(present)
+            if message.basis == Basis.BELIEVED.value:
+                bearings.note(sectors, tracks, message, present, as_claimed(message, present, fit))
+            if fit.agreeing:
+                _note_fixed(tracks, message, present, agreeing)
     return count
 
 
@@ -163,15 +174,24 @@ def _judge(
 
 
 @inner
-def _note_fixed(tracks: Array, message: Record, witnesses: Array) -> None:
+def _agreeing(witnesses: Array) -> int:
+    """Returns a bit for each witness that agrees."""
+    agreeing = 0
+    for index, witness in enumerate(witnesses):
+        agreeing |= witness.agrees << index
+    return agreeing
+
+
+@inner
+def _note_fixed(tracks: Array, message: Record, witnesses: Array, agreeing: int) -> None:
     """Try the clocks that lack a third voucher against those that have one, with no claim.
 
     This spoils the witnesses.
     """
     fresh = lacking = 0
-    for witness in witnesses:
+    for index, witness in enumerate(witnesses):
         sound = is_fresh(tracks[witness.receiver], message.time)
-        witness.confirms, witness.agrees = witness.confirms and not sound, witness.agrees and sound
+        witness.confirms, witness.agrees = witness.confirms and not sound, sound & agreeing >> index
         fresh, lacking = fresh + witness.agrees, lacking + witness.confirms
     if lacking and fresh >= FIXING:
         fit = unclaimed(witnesses)
