@@ -88,6 +88,7 @@ def test_an_outage_a_lost_machine_and_a_restore_lose_no_reception(store, tmp_pat
         time.sleep(3)  # what was sent last is recorded within a second
         old.run(
             "backup",
+            "--encrypt",
             "--out",
             "s3://skywatch/backups",
             "--key",

@@ -6,7 +6,8 @@ from receptions where mine(frame[2:4]);
 
 -- A copy that was meant for two connections is owed whatever became of either, unless two ingest nodes were harmed at once.
 -- `nodes` are the ingest nodes that it was written to: `first_nodes` at once, and the rest `twin_later_s` later.
--- It `was_handed_over` if some connection's kernel took it, and so the feeder did not drop it itself.
+-- `got` says how far it went: 0 if the feeder dropped it itself, 1 if only the feeder's kernel had it when the
+-- connection closed, 2 if it reached a node in the second before that crashed, and 3 if it reached one for sure.
 -- Some decoders report a frame twice with one counter value, and that is one reception.
 create table copies as
 with risks as (select began - 5 as since, ended + 20 as until from periods where several and bit_count(sick) > 1),
@@ -15,7 +16,7 @@ select copy, any_value(bytes) as bytes, any_value(receiver) as receiver, count(w
     if(bool_or(counted), 1, sent) as distinct_copies, not bool_or(counted) as counterless,
     count(server_time)::int as recorded, least(count_if(safe), distinct_copies)::int as owed,
     min(written) as written, min(twin_later_s)::float as twin_later_s, bit_or(first_nodes)::smallint as first_nodes,
-    min(server_time) as server_time, bit_or(nodes)::smallint as nodes, bool_or(was_handed_over) as was_handed_over
+    min(server_time) as server_time, bit_or(nodes)::smallint as nodes, max(got)::tinyint as got
 from (
     select hash(printf('rx%05d', receiver), frame::blob, clock, signal::int) as copy, hash(frame::blob) as bytes,
         receiver, clock != 0 as counted, written, coalesce(a.bit, 0) | coalesce(b.bit, 0) as nodes,
@@ -23,7 +24,7 @@ from (
         case when written < greatest(a.unsafe, b.unsafe - twin_later_s) then true
             else given and not alone and coalesce(len([1 for span in spans if written between span.since and span.until]), 0) = 0
         end as safe,
-        coalesce(written < greatest(a.stuck, b.stuck - twin_later_s), false) as was_handed_over,
+        greatest(how_far(written, a), how_far(written + twin_later_s, b)) as got,
         null::double as server_time
     from 'sent-*.parquet' s
     left join links a on s.part = a.part and s.connection = a.number
@@ -31,7 +32,7 @@ from (
     cross join two_connections cross join risky
     where mine((frame::blob)[2:4])
     union all
-    select copy, bytes, null, null, null, 0, 0, null, false, false, server_time from exported
+    select copy, bytes, null, null, null, 0, 0, null, false, 0, server_time from exported
 )
 group by copy;
 

@@ -6,8 +6,9 @@ import time
 from enum import StrEnum
 from typing import NamedTuple
 
-from skywatch.testbed.simulator.links import Links, resolve
+from skywatch.testbed.simulator.links import resolve
 from skywatch.testbed.simulator.live import Route
+from tests.faults.tracing import TracedLinks
 
 
 class Feeding(StrEnum):
@@ -27,7 +28,7 @@ class Crowd(NamedTuple):
     uneven: bool = False  # a receiver's two connections differ; see uneven.py
 
 
-class HabitualLinks(Links):
+class HabitualLinks(TracedLinks):
     def __init__(self, feeding, moved, listed, uuids, addresses, spare=1):
         """`moved` is a file that lists other addresses, once machines have changed.
 

@@ -17,7 +17,11 @@ _EXAMPLES = 4
 _INPUTS = "messages.parquet", "receivers.csv", "operators.geojson"
 _SUMS = {
     "receptions sent": "select sum(sent) from copies",
-    "not recorded": "select sum(greatest(distinct_copies - recorded, 0)) from copies",
+    "not recorded": (_MISSING := "select sum(greatest(distinct_copies - recorded, 0)) from copies"),
+    "of them dropped by the feeder": f"{_MISSING} where got = 0",
+    "left in its kernel": f"{_MISSING} where got = 1",
+    "in a node's last second": f"{_MISSING} where got = 2",
+    "after a node had them": f"{_MISSING} where got = 3",
     "messages": "select sum(repeats) from messages",
     "verdicts": "select count(*) from verdicts",
     "late verdicts": "select count(*) from verdicts where late",

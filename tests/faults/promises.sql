@@ -8,7 +8,8 @@
 -- Every reception that a feeder sent is in the export once, a crashed ingest node's last second aside.
 select written as time, case
     when recorded >= owed then 'extra'
-    when was_handed_over then printf('lost by nodes %b, of receiver %d', nodes, receiver)
+    when got >= 2 then printf('lost by nodes %b, of receiver %d', nodes, receiver)
+    when got = 1 then printf('nodes %b never acknowledged it to receiver %d', nodes, receiver)
     else printf('never left receiver %d', receiver)
 end as what, sent, recorded
 from copies where recorded < owed or recorded > sent

@@ -6,7 +6,7 @@ create macro excused(t) as exists (
 
 create table connections as from read_json('connections-*.jsonl', columns = {
     part: 'int', number: 'int', receiver: 'int', address: 'text', habit: 'text',
-    opened: 'double', closed: 'double', stuck_since: 'double', receiver_down: 'bool'
+    opened: 'double', closed: 'double', stuck_since: 'double', unacknowledged_since: 'double', receiver_down: 'bool'
 });
 
 -- Each feed address is a bit, so that a set of ingest nodes is a number.
@@ -27,17 +27,28 @@ union all
 select 'no fault', 0, 0, false, true, 0;
 
 -- What a feeder wrote from `unsafe` on may be lost: it was the last second before its ingest node
--- crashed, or it never left the feeder, which gave up on a node while that was being harmed.
+-- crashed, or it never left the feeder, whose socket filled behind a write made while that node was being harmed.
+-- What it wrote from `unacknowledged` on had not reached the node's kernel when the connection closed.
 create table links as
 with stuck as (
-    select *, exists (from faults where address in sick and stuck_since between began and ended) as harmed
+    select *, exists (from faults where address in sick and (
+        stuck_since between began and ended or (stuck_since > ended and unacknowledged_since between began and ended)
+    )) as harmed
     from connections
 )
 select part, number, bit, coalesce(any_value(stuck_since), 'inf') as stuck,
+    coalesce(any_value(unacknowledged_since), 'inf') as unacknowledged, coalesce(min(k.time) - 1, 'inf') as crashing,
     coalesce(least(any_value(stuck_since) filter (harmed), min(k.time) - 1), 'inf') as unsafe
 from stuck c join addresses using (address) left join crashes k
     on k.address = c.address and c.opened < k.repaired and coalesce(c.closed, 'inf') > k.time - 1
 group by all;
+
+create macro how_far(written, link) as case
+    when link.bit is null or written >= link.stuck then 0
+    when written >= link.unacknowledged then 1
+    when written >= link.crashing then 2
+    else 3
+end;
 
 create table statuses as
 select client, received, gateway, data.* from read_json('status-*.jsonl.zst', format = 'newline_delimited', columns = {
