@@ -1,6 +1,6 @@
 # No status covered what a feeder's kernel held after a cut
 
-Open for `partial` that outlasts a repair by over 20 s, and for a crowd with no counters behind a queue that drops nothing. Known from [our own fault checks](../fault-checks.md). After a machine is cut from everyone for 20 s, feeders' kernels resend at
+Cured, but for two limits, in which `partial` is shown in both worlds. Known from [our own fault checks](../fault-checks.md). After a machine is cut from everyone for 20 s, feeders' kernels resend at
 doubling intervals, about 33 and 67 s after the cut began. Until then the ingest node is healthy and has nothing, so statuses said that all
 was on time: 87,212 deliveries at peak were late under them.
 
@@ -62,7 +62,24 @@ That case then had about 10 s of `partial`. Seed 9413 of the choke had none late
 
 **A pause that stops the machine's clock** leaves no gap in its uptime or its kernel's timers. The only sign is the leap as it learns the time again, which now begins the same wait. That is tested with a stepped clock, and not on a real virtual machine.
 
-**What is left.** In one world a feeder's kernel holds frames for 25 s after the repair. In the other its radio has fallen idle. Both answer probes and send nothing, so the status must risk being either late or false, and `partial` stays on.
-A second connection, or `skywatch feed`, avoids the wait. No status covers a queue that drops nothing in front of receivers with no counters, or any in front of under a quarter of a node's feeders. Those count as feed delay.
+**A queue that drops nothing** in front of feeds with no counters has one sign: they send less. Each feed's usual flow is now the median of its last four minutes, in frames of every kind, since jamming takes positions away and leaves the other frames.
+A feed of several aircraft is held up once it owes 0.4 s of that flow below half of it, and until it has made that up. The quarter rule above then applies (live/ingest/flows.py).
 
-Tests: tests/live/ingest/test_resends.py, which stages those two worlds, test_congestion.py, three in test_node.py, and the counterless feeders of test_farewells.py. The last of the first two files is expected to fail.
+| considered | why not |
+| --- | --- |
+| The flow in the last few seconds | It ends as the choke does, though the queue has yet to drain. |
+| Counting silence | A feed that stops is a cut, which probes show, or a radio that is off. So the debt is reckoned only as bytes come. |
+| A mean as the usual flow | One backlog of ten minutes would make the next minutes a collapse. |
+| The kernel's estimate of the round trip | It shows no queue in the feeder's own socket, or behind a proxy. |
+
+In the tests' crowd of 40, a fall to a third shows within 3 s, when its frames are 2 s late. A fall to 0.6, a dusk of ten minutes, batches of 2 s, a backlog and chance at 16 frames a second show nothing.
+
+**Restarts.** A node forgot which `skywatch feed`s it had, so after a restart of all machines nothing covered their spools until they dialled. It now keeps their rows in a file.
+And a restarted node can give all that it held in one entry, which then tells of no backlog. A scorer that had restarted too had seen no earlier entry that did, and called that tick on time while the engine still held its messages.
+That fits statuses that were once seen to say "on time" for a second, among verdicts 48 s old. A tick is now `partial` if it takes any reception that is 3 s old. Four restarts of everything on the old release did not show it, so the cause is read from the code, and staged in a test.
+
+**The limits.** In one world a feeder's kernel holds frames for 25 s after the repair. In the other its radio has fallen idle. Both answer probes and send nothing, so `partial` stays on.
+Likewise a sky that loses over half of its aircraft at once is `partial` for up to two minutes, where receivers have no counters.
+No status covers a queue in front of under a quarter of a node's feeders, or one that drops nothing and passes over half of a counterless flow. Those count as feed delay.
+
+Tests: tests/live/ingest/test_resends.py and test_congestion.py stage those worlds. Others are in test_node.py and test_farewells.py, and are the last of tests/feed/test_feeder.py and tests/live/scoring/test_pacer.py.

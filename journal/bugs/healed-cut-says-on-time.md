@@ -1,6 +1,6 @@
 # A machine was healed while only cut off, and statuses said that all was on time
 
-Found by an independent check of the promises. One machine of six was cut from its peers, but not from its feeders, for longer than the healing waits.
+Cured. Found by an independent check of the promises. One machine of six was cut from its peers, but not from its feeders, for longer than the healing waits.
 Statuses were on time from 68 to 93 s, and 101 verdicts then came up to 57 s late.
 
 **Cause.** An heir keeps a lost machine's reception log level with the clock, so the shards stop missing it. That took silence for death.
@@ -31,10 +31,12 @@ On six machines, with healing after 10 s, `partial` now held through a cut and i
 
 **Restarts.** Gateways forgot all this if they restarted together. Each now saves what it knows of lost machines, with the layout's version and a checksum, and believes it only under that same layout.
 
-**Open.** `partial` still stays until the machine returns or is removed, if no gateway ran from its silence to its healing, or if one of its receivers vanishes before it has left that machine. In the second case the two worlds are truly alike. Also:
+**Giving up the inquest.** Each fix above inferred a death, and each left holes: a firewall that resets made a living machine seem dead, and no status covered what a dead one's disk held, or a machine that had filled up and sent its feeders on.
+Nothing can show that a silent machine holds nothing. So `partial` now holds while any lost machine took feeders, until it returns or is removed. That replaced 234 lines, a file on each gateway and a subject on the bus with 35 lines that read the layout.
+A gateway that starts while replicas are being spread is `partial` for 5 s, since a return begins such a spreading and it may just have missed one.
 
-- A firewall that answers with resets makes a living machine seem dead. So does its restart, to a gateway that starts just then.
-- What a dead machine's disk holds is judged when it returns, and no status covers the wait. Nor does any cover a cut-off machine that has filled up and sent its feeders on, or a paused virtual machine's sockets.
-- An `export` meanwhile lacks what the machine holds, since that is not yet recorded. It names the lost machine, and exits 0. Failing would deny every export for as long as a machine is dead.
+**The cost** is that healing no longer ends `partial`: an administrator must remove a machine that will not come back. Its alarm says so.
 
-**Tests.** tests/live/gateway/test_absentees.py, where the vanished receiver is expected to fail, and `test_a_machine_that_could_be_healed_keeps_its_feeders_and_takes_no_more`.
+**Exports.** `export receptions` still writes its file meanwhile, but exits with 1 and names the machine. `--without-lost` accepts that. Other exports go by when things were issued, and lack nothing.
+
+**Tests.** tests/live/gateway/test_absentees.py, the last test of tests/cluster/test_healing.py, and `test_a_machine_that_could_be_healed_keeps_its_feeders_and_takes_no_more`.

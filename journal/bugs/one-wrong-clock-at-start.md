@@ -1,6 +1,6 @@
 # One slow clock became cluster time
 
-Open if most clocks are wrong. Found by an independent test of storage faults.
+Cured, but for a limit: clocks that are all wrong alike. Found by an independent test of storage faults.
 
 **How it showed.** With one clock an hour slow and the third machine 45 s late, nothing was recorded, and the
 alarms named the good clocks.
@@ -37,7 +37,14 @@ Each rule that withstands two fast clocks fails with one slow one, which is a si
 **A faster way back** was tried in two simulated worlds. Slewing by 1%, in place of 0.1%, lost 1.4 and 2 points of `clean`, and one alerted aircraft each, of 13 and 11. At 5% it lost 6.3 and 1.6 points.
 A day would still take 20 days, and the manual promises 0.1%, so it stays.
 
-**What is left.** If two clocks of three are fast, or slow by less than about twice the stop, cluster time is still wrong. If it is ahead, it comes back by 86
-s a day. Stepping back would put the logs out of order, which every search by time relies on. The harm that could not be undone was to the archive, and the [retention now doubts such a leap](fast-clock-thins-archive.md).
+**Waiting when it is disputed.** Two clocks that leap in a short stop read just like one that stood still through a long one, so no choice is safe in both, and waiting is.
+Time now does not start while a clock that is not before the logs is over half an hour earlier than the time that would be chosen. `status` and the log say so.
+It starts by itself once the clocks are set, or 10 s after the slow machine is stopped, so there is no new command.
 
-**Test.** tests/cluster/test_clock.py. Its last test is expected to fail, and so is one of the two worlds in the test before it.
+One wrong clock causes a wait only if it is slow by over half an hour, and the whole cluster was stopped for longer than that. A minute, as in the table, would make a clock that is two minutes slow hold up the start after any power cut.
+A new cluster never waits: it has no logs to rule out a clock at 1970.
+
+**The limit.** Clocks that all leap read like a long stop, and logs that are ahead of every clock read like clocks that are all slow. Time then keeps the logs in order, and the second case raises an alarm.
+Two clocks that are fast by under half an hour are still believed. Time that is ahead comes back by 86 s a day, and the [retention doubts such a leap](fast-clock-thins-archive.md).
+
+**Tests.** The last four of tests/cluster/test_clock.py.

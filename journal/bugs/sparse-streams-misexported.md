@@ -1,6 +1,6 @@
 # `export` doubled or dropped receptions of a sparse feed with no counter
 
-Open for a quiet feed, and for a stream that runs in a circle: around a change of connection, their repeats can be doubled or dropped. Doubling on a connection that has only just opened is a tested limit.
+No longer a loss. Open for a quiet feed that dials a paused node, whose rows can be doubled. Doubling on a connection that has only just opened is a tested limit.
 The tests of [stamps](../stream-stamps.md) had been given sixteen other aircraft, and a review ran them again without: 1 reception gave 2 rows, 5 gave 10, and 41 gave 40.
 
 **Cause.** Export knew a connection's life only from its rows. With few rows, a slower connection looks just like a redial.
@@ -104,5 +104,12 @@ The table on handing over is from before [a further mend](two-redials-exported-t
 With both machines paused for 9 s, and each line lacking a tenth of its frames, 214 of 7,068 were. [One alignment of whole streams](../lining-up-streams.md) has replaced all the rules above.
 In random plans it drops under half as many, and doubles a seventeenth. On a cluster, with overlaps of 1 to 2 s and two paused nodes, each of 11,124 receptions was exported once. The tests are in tests/history/archive/test_lining_up.py.
 
-**Still open.** A lone frozen aircraft's repeat that arrives with the old connection's last row, at the same level, is dropped. So are laps of a stream that fits itself a lap later.
-A quiet feed's short overlap is doubled if nothing proves it, and so are repeats on lines that leave frames out, in an export of only some aircraft. test_lining_up.py has an expected failure for the drops, and test_stamps.py one for the doubling.
+**Listing what was merged.** No rule is exact. Of 397,072 modelled receptions, this one drops 26 and doubles 1,004, a stricter one 15 and 1,771, and the strictest 2 and 47,951.
+So the rule stays, and an export has two more columns: `logged_ids` and `logged_times` list every row that was taken for a reception. Those rows have the same receiver, counter and bytes, so nothing of them is gone.
+The drops that are left are a limit: a repeat that arrives with the old connection's last row logs the same rows as an overlap of that row. One row is right in one world and two in the other, and the list is true in both.
+
+The new test also showed that a frame which is no reception could be merged with one that had the same bytes, and take its place. Only made-up data had such a pair.
+
+**Still open.** A quiet feed's short overlap is doubled if nothing proves it. With a second connection to a paused node, 8 of 474 rows were. Seven of those were from that connection's first 2.5 s, which is the tested limit, and the eighth is not traced.
+
+Tests: `test_every_logged_row_is_in_the_export_or_listed_there` and `test_a_repeat_that_cannot_be_told_from_a_copy_is_listed_with_it` in test_lining_up.py. test_stamps.py has an expected failure for the doubling.

@@ -221,9 +221,9 @@ BUGS = {
     "cut-off nodes leave their ports open": Bug(
         "cut-off nodes take no new feeders (speed)",
         "cut-ingest-machine",
-        "live/ingest/node.py",
-        "if self._should_refuse(others_keep_up):",
-        "if False:",
+        "live/ingest/stance.py",
+        "refuses = _refuses(stance, signs)",
+        "refuses = False",
     ),
     "standbys dawdle": Bug(
         "a lost data centre delays few (speed)",
@@ -252,9 +252,9 @@ BUGS = {
     "a cut-off data centre sends feeders away": Bug(
         "cut-off nodes keep their feeders",
         "dc1-is-cut-off",
-        "live/ingest/node.py",
-        "self._ports.refuse_relays()",
-        "self._feeders.send_away(self._feeders)",
+        "live/ingest/stance.py",
+        "return Leavers.RELAYS",
+        "return Leavers.ALL",
         Route.TWICE,
     ),
     "old alerts wait behind an ok": Bug(

@@ -8,6 +8,7 @@ import pytest
 
 from skywatch.live.ingest import door, peers
 from skywatch.live.ingest import node as ingest
+from skywatch.live.ingest.stance import HOPELESS_TICKS
 from skywatch_feed.wire import Hello, Piece, Welcome, encode, receive
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import closed, messages
@@ -56,12 +57,12 @@ async def test_it_sends_relays_on_until_it_is_back():
 
 
 async def test_the_time_that_it_was_cut_off_is_no_reason_to_send_feeders_away(monkeypatch):
-    monkeypatch.setattr(peers.Peers, "most_keep_up", True)
+    monkeypatch.setattr(peers.Peers, "most_steady_ticks", 0)
     async with Rig(datacenters="xyz") as rig:
         reader, writer = await rig.connect("r0")
         rig.world.isolate("a")
         writer.write(messages(range(10)))
-        await asyncio.sleep((ingest.HOPELESS_TICKS + 10) * ingest.TICK_S)
+        await asyncio.sleep((HOPELESS_TICKS + 10) * ingest.TICK_S)
         rig.world.cuts.clear()
         await until(lambda: rig.serials(0) == list(range(10)))
         assert not reader.at_eof()

@@ -6,10 +6,12 @@ import ctypes
 import select
 import socket
 import struct
+from itertools import accumulate
 
 import pytest
 
 from skywatch.live.ingest import node as ingest
+from skywatch.live.ingest import stance
 from skywatch.live.ingest.sweep import Feeders
 from skywatch.testbed.simulator import readsb
 from tests.core.intake.streams import hello
@@ -87,7 +89,7 @@ async def test_two_nodes_that_begin_to_refuse_together_leave_a_feeder_a_connecti
         links = [await rig.connect("r0", index) for index in range(2)]
         for serial in range(90):
             if serial == 40:
-                monkeypatch.setattr(ingest._Ingest, "_should_refuse", lambda *_: True)
+                monkeypatch.setattr(stance, "_refuses", lambda *_: True)
             for _, writer in links:
                 writer.write(messages([serial]))
             await asyncio.sleep(0.1)
@@ -125,26 +127,22 @@ async def test_the_log_says_that_more_is_to_come_while_counterless_feeders_must_
             writer.close()
 
 
-@pytest.mark.xfail(reason="flap-drops-feeders-backlog", strict=True, raises=TimeoutError)
-async def test_a_feeders_buffer_stops_filling_as_soon_as_its_cut_is_mended(monkeypatch):
-    """Its kernel's sixth resend comes over 6 s after its fifth."""
+@pytest.mark.parametrize("fault", ["a cut", "a freeze"])
+async def test_all_that_a_feeders_full_socket_took_is_recorded(fault, monkeypatch):
+    """What it refused leaves no trace: a radio that never heard those would send the same bytes."""
     admitted, add = [], Feeders.add
     monkeypatch.setattr(Feeders, "add", lambda self, new: (admitted.append(new), add(self, new)))
     async with Rig() as rig:
-        _, writer = await rig.connect("r0")
-        await until(lambda: rig.nodes[0].facts.get("feeders"))
-        feeder = writer.get_extra_info("socket")
-        with cut(admitted[0].socket):
-            writer.write(messages([0]))
-            await until(lambda: feeder.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[2] >= 5)
-        await until(lambda: rig.serials(0), timeout_s=2)
-
-
-@pytest.mark.xfail(reason="uneven-feeders-lose-frames", strict=True, raises=TimeoutError)
-async def test_a_frozen_nodes_kernel_takes_two_minutes_of_a_busy_feeder():
-    async with Rig() as rig:
-        with socket.create_connection(("127.0.0.1", rig.specs[0].ports["feed"]), 2) as feeder:
+        with socket.create_connection(("127.0.0.1", rig.specs[0].ports["feed"])) as feeder:
             feeder.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, readsb.SEND_BUFFER_BYTES)
             feeder.sendall(hello(uuid_of("r0")))
-            await until(lambda: rig.nodes[0].facts.get("feeders"))
-            feeder.sendall(bytes(120 * 8000))  # the node shares this thread
+            await until(lambda: admitted)
+            feeder.setblocking(False)
+            heard, taken = [messages([serial]) for serial in range(50_000)], b""
+            data, blocked = b"".join(heard), contextlib.suppress(BlockingIOError)
+            with cut(admitted[0].socket) if fault == "a cut" else contextlib.nullcontext(), blocked:
+                while len(taken) < len(data):  # the node shares this thread
+                    taken = data[: len(taken) + feeder.send(data[len(taken) :])]
+            whole = sum(end <= len(taken) for end in accumulate(map(len, heard)))
+            await until(lambda: len(rig.serials(0)) >= whole)
+    assert sorted(rig.serials(0)) == [*range(whole)] and 0 < whole < len(heard)

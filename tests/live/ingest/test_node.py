@@ -19,12 +19,12 @@ from skywatch.cluster import edits
 from skywatch.cluster.registry import Author, Change, Receiver, uuid_digest
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, YOUNG
 from skywatch.formats.receptions import decode_batch
-from skywatch.live.ingest import door, peers, ports, recorder, sweep
+from skywatch.live.ingest import door, peers, ports, recorder, stance, sweep
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.connections import Connection
 from skywatch.live.ingest.enquiry import HubState, ask_nodes, receivers_in
-from skywatch.live.ingest.gossip import Health
 from skywatch.live.ingest.slices import decode_watermark, subscribe_to_watermarks
+from skywatch.live.ingest.stance import Health
 from skywatch.live.ingest.sweep import CONNECTIONS_PER_SENDER
 from skywatch.testbed.simulator.beast import HEARTBEAT
 from skywatch_feed.wire import Hello, Piece, encode
@@ -460,7 +460,7 @@ async def test_the_log_says_that_more_is_to_come_while_its_feeders_are_behind_a_
 
 
 async def test_a_node_that_hears_no_other_machine_refuses_feeders_without_waiting(monkeypatch):
-    monkeypatch.setattr(ingest, "STALLED_TICKS", 10_000)
+    monkeypatch.setattr(stance, "STALLED_TICKS", 10_000)
     async with Rig() as rig:
         rig.world.isolate("a")
         await until(lambda: "refusing feeders" in rig.nodes[0].problems())
@@ -589,7 +589,7 @@ async def test_a_connection_that_stays_half_open_does_not_keep_a_port_shut(half_
 
 async def test_a_machine_that_was_slow_rests_before_it_asks_for_feeders(monkeypatch):
     monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
-    monkeypatch.setattr(ingest, "RESTING_TICKS", 5)
+    monkeypatch.setattr(stance, "RESTING_TICKS", 5)
     async with Rig() as rig:
         bus = rig.nodes[0].store.bus
         async with bus.subscribe(peers.SUBJECT) as reports:
@@ -646,7 +646,7 @@ async def test_a_backlog_is_recorded_in_order_unless_another_node_kept_up_meanwh
 
 
 async def test_a_stalled_node_tells_shards_and_stays_in_order_for_as_long_as_they_wait(monkeypatch):
-    monkeypatch.setattr(ingest, "patience_after", lambda _outage_s: 600.0)
+    monkeypatch.setattr(stance, "patience_after", lambda _outage_s: 600.0)
     recovered = stall_commits(monkeypatch)
     async with Rig(nodes=2) as rig, subscribe_to_watermarks(rig.world.store().bus) as inbox:
         _, writer = await rig.connect("r0")
@@ -662,7 +662,9 @@ async def test_a_stalled_node_tells_shards_and_stays_in_order_for_as_long_as_the
 
 async def test_a_node_that_sends_its_feeders_on_loses_nothing_that_they_sent(monkeypatch):
     monkeypatch.setattr(peers, "SPARE_FEEDERS", 1)
-    monkeypatch.setattr(ingest, "Health", lambda *told: Health(*told)._replace(slow=True))
+    monkeypatch.setattr(
+        stance, "Health", lambda *told, **named: Health(*told, **named)._replace(slow=True)
+    )
     monkeypatch.setattr(peers.Peers, "_movable", lambda _, rows: (list(rows), []))
     monkeypatch.setattr(peers, "SETTLED_REPORTS", 1)
 
@@ -684,7 +686,7 @@ async def test_a_node_that_sends_its_feeders_on_loses_nothing_that_they_sent(mon
 
 
 async def test_two_connections_part_as_soon_as_the_other_node_is_back(monkeypatch):
-    monkeypatch.setattr(ingest, "RESTING_TICKS", 10_000)
+    monkeypatch.setattr(stance, "RESTING_TICKS", 10_000)
     monkeypatch.setattr(peers, "SETTLED_REPORTS", 10_000)
     async with Rig(nodes=2) as rig:
         _reader, _writer = await rig.connect("r1")

@@ -161,10 +161,3 @@ def test_feeders_that_hold_frames_and_feeders_that_fell_idle_are_waited_for_alik
     assert seen[0] == seen[1]
     assert holding.run(5, holding.feeders) == 0
     assert 0 < idle.run(200) < 120
-
-
-@pytest.mark.xfail(reason="delay-not-shown", strict=True)
-def test_nothing_is_partial_from_20_s_after_a_repair():
-    node = Node()
-    node.run(40, cut=True)
-    assert node.run(27) <= 20  # the next resend is 67 s after the cut began

@@ -1,7 +1,6 @@
 """An ingest node's part in the exchange of reports."""
 
 from itertools import compress
-from typing import NamedTuple
 
 import numpy as np
 from prometheus_client import Counter
@@ -12,6 +11,7 @@ from skywatch.core.intake.records import BACKLOG, Batch
 from skywatch.live.ingest.connections import PROBE_S, Connection
 from skywatch.live.ingest.cutter import Cutter
 from skywatch.live.ingest.peers import Peers, Report, as_bits
+from skywatch.live.ingest.stance import Health
 from skywatch.live.ingest.sweep import Feeders
 
 _ALL_CALL = 11  # its downlink format
@@ -19,14 +19,6 @@ _MOST_DESCRIBED = 500  # in one report. More take turns.
 _DEAF_REPORTS = 4  # longer than a live frame can be on its way
 
 SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to another node")
-
-
-class Health(NamedTuple):
-    prompt: bool  # the node's log has kept up for the last few seconds
-    is_well: bool  # it also takes feeders, on a machine that is not slow
-    has_room: bool  # and has been well for so long that it wants its share of them
-    slow: bool  # its log lags, and its machine is much slower than the others
-    steady_ticks: int  # for how long it has run and kept up without a break
 
 
 class Gossip:

@@ -1,7 +1,7 @@
 """The ingest role: each tick it reads its feeders, and commits what they sent to its log.
 
-It takes feeders unless another node may serve them better. Then it closes its ports, and sends on
-those that lose nothing by dialling again. It records whatever it has read when it can.
+This is the shell that owns the sockets, the log and the clock. `stance.py` decides whether it takes
+feeders. It records whatever it has read when it can.
 """
 
 import asyncio
@@ -33,40 +33,38 @@ from skywatch.formats.receptions import (
 )
 from skywatch.live.ingest import peers
 from skywatch.live.ingest.answers import answer_enquiries
-from skywatch.live.ingest.congestion import Congestion
+from skywatch.live.ingest.awaited import Awaited
 from skywatch.live.ingest.connections import Connection, Sweep
 from skywatch.live.ingest.courier import Courier
 from skywatch.live.ingest.cutter import Cutter
-from skywatch.live.ingest.flows import Flows
-from skywatch.live.ingest.gossip import Gossip, Health
+from skywatch.live.ingest.gossip import Gossip
 from skywatch.live.ingest.headroom import Headroom, subscribe_to_headway
 from skywatch.live.ingest.holding import Holding
 from skywatch.live.ingest.jobs import Jobs
-from skywatch.live.ingest.lookouts import Lookouts
 from skywatch.live.ingest.overstays import Overstays
 from skywatch.live.ingest.parser import Parser, Piece
-from skywatch.live.ingest.patience import SLOW_SPENDING, patience_after
 from skywatch.live.ingest.ports import Ports
 from skywatch.live.ingest.receipts import RECEIPT, receipts_for
 from skywatch.live.ingest.recorder import LostError, Outlet, Recorder
-from skywatch.live.ingest.resends import Resends
 from skywatch.live.ingest.sieve import Sieve
 from skywatch.live.ingest.slices import SliceServer
-from skywatch.live.ingest.spools import Spools
+from skywatch.live.ingest.stance import (
+    SLOW_TICKS,
+    STALLED_TICKS,
+    TICK_S,
+    Doors,
+    Health,
+    Leavers,
+    Orders,
+    Reach,
+    Signs,
+    Stance,
+    step,
+)
 from skywatch.live.ingest.sweep import Feeders
 from skywatch.live.ingest.tenure import Tenure
 from skywatch.storage.log import Fenced, Inbox, Writer
 
-TICK_S: Final = 0.2
-"""Every node's entries end at whole multiples of this. The limits below count ticks, not seconds,
-since a frozen node cannot blame its log for the time that it lost."""
-SLOW_TICKS: Final = 3
-STALLED_TICKS: Final = 10
-HOPELESS_TICKS: Final = 25
-"""How far behind a node on a healthy machine must be before it refuses feeders."""
-RESTING_TICKS: Final = 150
-"""From when it refused feeders or its machine was slow, until it asks for its share of them.
-A slow machine often looks well as soon as its feeders have left."""
 STOP_TICKS: Final = 15
 """A stopping node waits this long for feeders to hang up, not counting a backlog."""
 LAST_COMMIT_TICKS: Final = 25
@@ -81,7 +79,6 @@ _KNOCK_EVERY_S = 1.0
 _REGISTRY_WAIT_S = 2.0
 _REGISTRY_ASKS = 3  # the registry may have no majority while this node's log has one
 _REPORT_TICKS = 5
-_STEADY_TICKS = 25
 _TIMER_S = 0.004  # more than a timer is usually off by
 
 FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
@@ -142,20 +139,13 @@ class _Ingest:
         (doubted := self._cutter.doubted).load(node.data_dir)
         doubted.now = node.now()
         self._ports = Ports(node, self._feeders, self._learn_who_may_feed, doubted, self._jobs)
-        self._resends = Resends(lambda ago_s: self._gossip.sending_at(node.now() - ago_s))
-        self._congestion, self._flows = Congestion(), Flows()
-        self._spools = Spools(node.data_dir, uptime())
+        self._awaited = Awaited(self._feeders, self._cutter, self._sending_ago, node.data_dir)
         self._overstays = Overstays(node.registry, self._cutter.feeds.hubs, node.data_dir)
         self._overstays.inherit(self._recorder.oldest, node.now())
         self._asks_left = _REGISTRY_ASKS  # before it commits what it read with no majority
         self._unacknowledged: set[Connection] = set()
-        self._stopping = self._catching_up = self._cut_off = False
-        self._is_isolated = False  # it is cut off, and not just with its whole data centre
-        self._ticks, self._rested, self._lagged = 0, 0, -_STEADY_TICKS
-        self._full_ticks = 0  # since it ran out of room
-        self._woke = 0  # the tick of its last start or thaw
-        self._joined = 0  # and the last at which its data centre reached no majority
-        self._passed_from = -_STEADY_TICKS  # its last stall was passed, if others kept up since
+        self._stopping = self._catching_up = False
+        self._stance, self._found_reach = Stance(), Reach.NO_MAJORITY
         self._ticked = asyncio.Event()
         node.registry.on_change(self._close_revoked)
         node.registry.on_change(lambda _: self._note_probations())
@@ -238,7 +228,7 @@ class _Ingest:
         behind = self._recorder.ticks_behind
         if (ahead_s := self._recorder.through - self._node.now()) > 1.0:
             return f"cannot record: its clock is {ahead_s:.0f} s behind its log"
-        if self._is_isolated or (behind > SLOW_TICKS and self._cut_off):
+        if self._reach is Reach.NOTHING or (behind > SLOW_TICKS and self._reach.is_cut_off):
             return "cannot record: it is cut off from the other machines"
         if behind > (STALLED_TICKS if self._node.store.bus.connected else SLOW_TICKS):
             return "cannot record: no majority of storage nodes takes its writes in time"
@@ -246,7 +236,7 @@ class _Ingest:
         return f"{backlog:,} older receptions are still to be recorded" if backlog else None
 
     def _feeders_problem(self) -> str | None:
-        if self._full_ticks:
+        if self._stance.full_ticks:
             return "refusing feeders: its disk has no room for what its log has not taken"
         if not self._ports.are_open:
             return "its machine is being removed" if self._is_leaving else "refusing feeders"
@@ -261,37 +251,33 @@ class _Ingest:
         time, so the entry can say at once that it has everything up to it.
         """
         now, bus, sweep_s = self._node.now, self._node.store.bus, 0.0
-        swept_at, lookouts = uptime(), Lookouts(self._feeders)
+        swept_at = uptime()
         while True:
             lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S
             await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
-            self._cut_off &= not bus.connected
-            self._is_isolated &= self._cut_off
-            self._resends.note_clock(uptime(), now())
-            cut_s = lookouts.cut_for_s()
-            awaited = self._resends.are_awaited(uptime(), connected=bus.connected, cut_s=cut_s)
-            if uptime() - swept_at > LIVE_S:
-                self._woke = self._ticks
+            if bus.connected:
+                self._found_reach = Reach.NO_MAJORITY  # until it has knocked, should it lose that
+            self._awaited.note_silences(now(), connected=bus.connected)
+            if has_thawed := uptime() - swept_at > LIVE_S:
                 await self._learn_who_may_feed()
                 await self._courier.catch_up()
             began, swept_at = now(), uptime()
             through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
             sweep = self._feeders.sweep(resting := self._resting(through))
             ended = now()
-            self._record(sweep, ended, through, awaited=awaited)
+            self._record(sweep, ended, through)
             if resting is None:
                 sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
-            self._note_pace()
-            if self._recorder.in_order and self._recorder.ticks_behind > SLOW_TICKS:
+            self._stance, orders = step(self._stance, self._signs(has_thawed=has_thawed))
+            self._obey(orders)
+            if orders.in_order and self._recorder.ticks_behind > SLOW_TICKS:
                 await self._publish_watermark(None)
-            self._open_or_close()
             if self._recorder.is_empty:
                 self._acknowledge()  # those whose last Ack was put off, or had nothing to record
             self._overstays.forget_before(min(ended, self._recorder.oldest) - LIVE_S)
-            self._ticks += 1
             self._note_facts()
-            if self._ticks % _REPORT_TICKS == 0:
-                await self._report(reports)
+            if self._stance.tick % _REPORT_TICKS == 0:
+                await self._report(reports, orders.health)
             self._ticked.set()
             await asyncio.sleep(min(max(self._recorder.through - now(), 0.0), lead_s))
 
@@ -331,7 +317,7 @@ class _Ingest:
             if not self._cutter.doubted.registry_is_current:
                 await self._overstays.save()
             if not self._stopping:
-                await self._spools.save(self._feeders.roll.spooling)
+                await self._awaited.spools.save(self._feeders.roll.spooling)
 
     async def _forget_settled(self) -> None:
         """The disk keeps what was doubted until the parcels that it went into are recorded."""
@@ -363,119 +349,75 @@ class _Ingest:
                 "so what only a plain Beast connection had sent in them is lost"
             )
 
-    def _record(self, sweep: Sweep, now: float, through: float, *, awaited: bool) -> None:
+    def _record(self, sweep: Sweep, now: float, through: float) -> None:
         layout = self._node.newest_layout
         self._recorder.shards = layout.shards
         self._recorder.every_s = layout.tick_s  # all logs must change together
         self._recorder.pace = self._headroom.pace(layout.shards, through - layout.tick_s)
         batch = self._cutter.cut(sweep, now)
-        thinned = self._flows.collapsed(self._cutter.frames_by_feed, uptime())
-        self._congestion.note(
-            batch.receptions, uptime(), sweep, self._cutter.feeds.receivers[thinned]
-        )
-        self._resends.note_congestion(uptime(), self._congestion.lasted_s)
-        awaited |= self._congestion.lasted_s > 0 or self._cutter.is_thawing
-        self._gossip.note(batch, more_to_come=awaited)
+        records = self._node.store.bus.connected and self._recorder.ticks_behind <= SLOW_TICKS
+        (awaited := self._awaited).note_sweep(sweep, batch, records=records)
+        self._gossip.note(batch, more_to_come=awaited.on_beast)
         self._catching_up = self._stopping and bool(
             sweep.behind or self._feeders.busy or np.any(batch.receptions["flags"] & BACKLOG)
         )
         # A relay is acknowledged by this tick's parcels, so its copies must be in them.
         relays = np.array([each.sender for each in sweep.changed if each.relay], np.int64)
         batch = self._sieve.sift(batch, through, layout.tick_s, None if self._stopping else relays)
-        awaited |= self._are_spools_awaited(sweep)
-        parcels = self._recorder.add(batch, through, awaited)
+        parcels = self._recorder.add(batch, through, awaited.on_beast or awaited.in_spools)
         self._feeders.close(each for each in self._cutter.dropped if not each.closed)
         for connection in sweep.changed:
             if connection.relay and isinstance(row := connection.sender, int):
                 connection.relay.went_into(self._recorder.with_receiver(parcels, row))
                 self._unacknowledged.add(connection)
 
-    def _are_spools_awaited(self, sweep: Sweep) -> bool:
-        closed = (int(each.sender) for each in sweep.changed if each.relay and each.closed)
-        is_stuck = self._recorder.ticks_behind > SLOW_TICKS or self._cutter.is_thawing
-        records = self._node.store.bus.connected and not is_stuck
-        return self._spools.are_awaited(closed, uptime(), records=records)
+    def _sending_ago(self, seconds: float) -> dict[Connection, bool]:
+        return self._gossip.sending_at(self._node.now() - seconds)
 
-    def _note_pace(self) -> None:
-        """It goes in order unless most others kept up while it was stuck, so that shards went on.
-
-        One that holds nothing of an outage keeps up as soon as that is over, but no sooner. Shards
-        then wait for this one, and the longer the outage was the longer they do.
-        """
-        recorder = self._recorder
-        no_majority = not self._node.store.bus.connected  # an idle node has no other sign of it
-        if recorder.ticks_behind > SLOW_TICKS or recorder.is_held_back or no_majority:
-            self._lagged = self._ticks
-        if recorder.ticks_behind > STALLED_TICKS:
-            awaited_s = patience_after(recorder.ticks_behind * TICK_S) / SLOW_SPENDING
-            self._passed_from = self._ticks - max(round(awaited_s / TICK_S), _STEADY_TICKS)
-        self._sieve.is_well = self._is_prompt and not (
-            recorder.has_backlog or self._stopping or self._node.store.bus.slow
+    def _signs(self, *, has_thawed: bool) -> Signs:
+        node, recorder, others = self._node, self._recorder, self._gossip.peers
+        return Signs(
+            reach=self._reach,
+            ticks_behind=recorder.ticks_behind,
+            is_held_back=recorder.is_held_back,
+            has_backlog=recorder.has_backlog,
+            holds_any=not recorder.is_empty,
+            is_full=recorder.is_full,
+            disk_refuses=recorder.disk_refuses,
+            is_behind_its_log=recorder.through - node.now() > 1.0,
+            is_slow=node.store.bus.slow,
+            is_lent=self._tenure.is_lent,
+            is_stopping=self._stopping,
+            has_thawed=has_thawed,
+            in_datacenter=node.domain != node.machine,
+            most_steady_ticks=others.most_steady_ticks,
+            any_peer_keeps_up=others.any_keeps_up,
         )
-        recorder.in_order = not self._gossip.peers.most_kept_up_for(self._ticks - self._passed_from)
 
-    def _open_or_close(self) -> None:
-        """Having closed, it stays so until it has kept up for a while, unless it is needed."""
-        others_keep_up = self._gossip.peers.most_keep_up
-        self._note_room()
-        if self._should_refuse(others_keep_up):
-            if self._ports.are_open:
-                self._node.log.error("refusing feeders", reason=self._problem())
-                self._rested = self._ticks + RESTING_TICKS
-                self._ports.close()
-            self._feeders.send_away(self._to_send_on())
-        elif (
-            self._ports.are_shut and not self._stopping and (self._is_prompt or not others_keep_up)
-        ):
-            self._ports.open()
+    def _obey(self, orders: Orders) -> None:
+        feeders, ports, leavers = self._feeders, self._ports, orders.leavers
+        self._recorder.in_order, self._sieve.is_well = orders.in_order, orders.may_lead
+        if orders.doors is Doors.NEITHER and ports.are_open:
+            self._node.log.error("refusing feeders", reason=self._problem())
+            ports.close()
+        elif orders.doors is not Doors.NEITHER and ports.are_shut:
             self._node.log.info("taking feeders")
-        elif self._cut_off:
-            self._ports.refuse_relays()
-        elif self._is_prompt or not others_keep_up:
-            self._ports.take_relays()
-
-    def _note_room(self) -> None:
-        """A full node's sockets would take frames that a crash loses, so no feeder may stay."""
-        recorder = self._recorder
-        is_resting = 0 < self._full_ticks < RESTING_TICKS and not recorder.is_empty
-        self._full_ticks = self._full_ticks + 1 if recorder.is_full or is_resting else 0
-        if self._full_ticks > (1 if recorder.disk_refuses else STOP_TICKS):
-            self._feeders.close(self._feeders)
-
-    def _to_send_on(self) -> list[Connection]:
-        """Plain Beast drops what it hears while it dials, and may know no other address. So it
-        goes only if a node that is well has its other connection, or if this one is full."""
-        if self._full_ticks:
-            return list(self._feeders)
-        spare = [] if self._cut_off else self._gossip.covered(self._node.now())
-        return [*(each for each in self._feeders if each.relay), *spare]
+            ports.open()
+        elif orders.doors is Doors.BEAST:
+            ports.refuse_relays()
+        elif orders.doors is Doors.BOTH:
+            ports.take_relays()
+        if leavers is Leavers.ALL_AT_ONCE:
+            feeders.close(feeders)
+        elif leavers is Leavers.ALL:
+            feeders.send_away(feeders)
+        elif leavers is not Leavers.NONE:
+            spare = self._gossip.covered(self._node.now()) if leavers is Leavers.SPARE else []
+            feeders.send_away([*(each for each in feeders if each.relay), *spare])
 
     @property
-    def _is_behind_its_log(self) -> bool:
-        """By its clock."""
-        return self._recorder.through - self._node.now() > 1.0
-
-    @property
-    def _is_prompt(self) -> bool:
-        return self._ticks - self._lagged >= _STEADY_TICKS
-
-    def _should_refuse(self, others_keep_up: bool) -> bool:
-        """A node that is merely behind takes feeders, and holds what they send on its disk.
-
-        It sends none to others that are overloaded too, or that have no majority either. A data
-        centre that is cut off cannot tell that the others have one, so it takes feeders.
-        """
-        bus, behind = self._node.store.bus, self._recorder.ticks_behind
-        if self._node.domain != self._node.machine:
-            self._joined = self._joined if bus.connected else self._ticks
-            behind = min(behind, self._ticks - self._joined)
-        return (
-            self._is_isolated
-            or self._full_ticks > 0
-            or self._tenure.is_lent
-            or (behind > STALLED_TICKS and bus.slow and self._gossip.peers.any_keeps_up)
-            or (others_keep_up and (behind > HOPELESS_TICKS or self._is_behind_its_log))
-        )
+    def _reach(self) -> Reach:
+        return Reach.MAJORITY if self._node.store.bus.connected else self._found_reach
 
     async def _notice_cuts(self) -> None:
         bus = self._node.store.bus
@@ -483,16 +425,18 @@ class _Ingest:
             await self._tick()
             if not bus.connected:
                 self._asks_left = _REGISTRY_ASKS
-                self._cut_off = await bus.is_cut_off()
-                self._is_isolated = self._cut_off and not await self._reaches_its_datacenter()
+                self._found_reach = await self._knock()
                 await asyncio.sleep(_KNOCK_EVERY_S)
 
-    async def _reaches_its_datacenter(self) -> bool:
-        """If not, it may be given up for lost, and then only known feeders are waited for."""
+    async def _knock(self) -> Reach:
+        """For a node that has no majority."""
         node, layout = self._node, self._node.newest_layout
+        if not await node.store.bus.is_cut_off():
+            return Reach.NO_MAJORITY
         others = {name for name, domain in layout.domains.items() if domain == node.domain}
         knocks = map(node.store.bus.reaches, others - {node.machine, *layout.lost})
-        return node.domain != node.machine and all(await asyncio.gather(*knocks))
+        is_whole = node.domain != node.machine and all(await asyncio.gather(*knocks))
+        return Reach.DATACENTER if is_whole else Reach.NOTHING
 
     @property
     def _is_leaving(self) -> bool:
@@ -546,8 +490,8 @@ class _Ingest:
             self._feeders.hurry()
         self._stopping, calm, deadline = True, 0, uptime() + longest_s
         self._ports.close()
+        self._feeders.send_away(self._feeders)
         while uptime() < deadline:
-            self._feeders.send_away(self._feeders)  # also those that dialled as the port closed
             await self._tick()
             calm = 0 if self._catching_up else calm + 1
             if not self._ports.may_admit and (calm > STOP_TICKS or not self._feeders):
@@ -559,21 +503,16 @@ class _Ingest:
         self._ticked.clear()
         await self._ticked.wait()
 
-    async def _report(self, reports: Inbox) -> None:
+    async def _report(self, reports: Inbox, health: Health) -> None:
         heard = [peers.decode_report(message.data) for message in reports.drain()]
         if not self._node.spec.ports:  # no feeder can be sent to it, however well it keeps up
             return
-        prompt, slow = self._is_prompt, self._node.store.bus.slow
-        if slow:
-            self._rested = self._ticks + RESTING_TICKS
-        is_well = self._ports.are_open and prompt and not slow
-        has_room = is_well and self._ticks >= self._rested
-        steady_ticks = self._ticks - max(self._lagged, self._woke)
-        health = Health(prompt, is_well, has_room, slow and not prompt, steady_ticks)
         self._gossip.peers.domain = self._node.domain
         self._courier.hear(heard, self._cutter.feeds.all_open()[1])
         report = self._gossip.exchange(heard, self._node.now(), health)
-        self._spools.hear([report, *(each for each in heard if each.ingest != report.ingest)])
+        self._awaited.spools.hear(
+            [report, *(each for each in heard if each.ingest != report.ingest)]
+        )
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 
     async def _commit(self, header: Header, batch: Batch) -> None:

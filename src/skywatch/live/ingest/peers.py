@@ -108,13 +108,10 @@ class Peers:
         self._refuges = {each.ingest for each in others if each.is_well or each.ingest in feeders}
 
     @property
-    def most_keep_up(self) -> bool:
-        """Of those that are heard. Otherwise moving feeders would only spread the trouble."""
-        return self.most_kept_up_for(0)
-
-    def most_kept_up_for(self, ticks: int) -> bool:
-        steady = [each.prompt and each.steady_ticks >= ticks for _, each in self._heard.values()]
-        return 2 * sum(steady) > len(steady)
+    def most_steady_ticks(self) -> int:
+        """For how long most of those that are heard have kept up, or -1 if they do not."""
+        ticks = sorted(each.steady_ticks if each.prompt else -1 for _, each in self._heard.values())
+        return ticks[(len(ticks) - 1) // 2] if ticks else -1
 
     @property
     def any_keeps_up(self) -> bool:

@@ -62,10 +62,8 @@ class Ports:
             self._serving[port].cancel()
 
     def refuse_relays(self) -> None:
-        """They keep what they hear until another node has recorded it, so leaving is free."""
         if self._is_served("relay"):
             self._serving["relay"].cancel()
-            self._feeders.send_away([each for each in self._feeders if each.relay])
 
     def take_relays(self) -> None:
         if self.are_open and "relay" in self._serving and self._serving["relay"].done():
