@@ -62,9 +62,10 @@ class Reserve:
             if len(record) > self.room():
                 return False
             self._write(self._end, record)
-            self._end += len(record)
-            self._places[number] = slice(self._end - len(data), self._end)
+            end = self._end = self._end + len(record)
         sync(self._path)
+        with self._lock:
+            self._places[number] = slice(end - len(data), end)
         return True
 
     def get(self, number: int) -> bytes | None:
