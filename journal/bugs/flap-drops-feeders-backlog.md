@@ -1,6 +1,6 @@
 # A link that was cut twice lost what its feeders had sent
 
-The node no longer causes it. **Open:** a busy feeder's own buffer can overflow after a cut. Found by an independent test of [the farewell that waits for the path](sent-on-feeder-loses.md), which caused it. It was never released. A machine was unplugged for 18 s, plugged in for 3 s,
+The node no longer causes it. **A limit:** a busy feeder's own buffer can overflow after a cut. Found by an independent test of [the farewell that waits for the path](sent-on-feeder-loses.md), which caused it. It was never released. A machine was unplugged for 18 s, plugged in for 3 s,
 and unplugged for 41 s more. 516 of 3,521 receptions were lost, and none before that change.
 
 Between the cuts the node sent its feeders away, and they hung up. Their kernels' next two resends fell in the second cut, and Linux gives up on a closed connection after about 100 s.
@@ -40,4 +40,10 @@ One of them broke "recorded once": its feeder's buffer filled 2.7 s after the re
 We tried to bring the resend forward after a cut of 20 s. With nothing, five packets of data, urgent data, a wider window, probes every second, or a FIN, it came 6.5 s after the repair each time.
 Linux resends early only on an acknowledgement of new bytes, and the server has none. So each answer loses in one of two worlds that look alike, and neither is safe. A second connection, or `skywatch feed`, avoids it.
 
-Tests: `test_a_busy_feeder_is_left_to_deliver_after_a_cut` in tests/live/ingest/test_farewells.py. `test_a_feeders_buffer_stops_filling_as_soon_as_its_cut_is_mended` is expected to fail.
+**Tracing each frame.** The rig's feeders now ask their kernel, as a connection closes, how much the other end never acknowledged, and count back through their writes.
+So each missing reception is known to have been dropped by the feeder, left in its kernel, taken by a node in the second before a crash, or lost after a node had it.
+A socket that fills after a repair is excused only if the write that blocks it was made during the fault. The same four faults on seed 5 left 40 of 294,939 unrecorded. The feeder had dropped all 40, and all 43 promises held.
+
+Frames that a feeder drops leave the same bytes as frames that its radio never heard. The answer that is safe in both worlds is to record all that the kernel took, and to count no silence as evidence around such a burst.
+
+Tests: `test_a_busy_feeder_is_left_to_deliver_after_a_cut` and `test_all_that_a_feeders_full_socket_took_is_recorded` in tests/live/ingest/test_farewells.py, and tests/faults/test_tracing.py.
