@@ -66,7 +66,7 @@ class Survey:
 
         An aircraft is a row of ECEF and its height.
         """
-        masts = self._masts[rows]
+        masts = np.asarray(self._masts)[rows]
         sites = np.column_stack([masts[axis] for axis in "xyz"])
         away_m, near = scipy.spatial.KDTree(aircraft[:, :3]).query(
             sites, _NEAREST_AIRCRAFT, distance_upper_bound=_REACH_M
