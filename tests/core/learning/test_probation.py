@@ -164,3 +164,22 @@ def test_a_receivers_figures_are_those_of_what_it_heard(world, monkeypatch):
     assert 3 < figures.clock_partners < len(listed[0])
     most = max(recollection.of(n, pipeline.model).incidents_helped for n in range(len(listed[0])))
     assert 0 < most <= len({each.aircraft for each in alerts})
+
+
+def test_one_restart_is_not_called_an_unsteady_clock(world, usual):
+    listed, seconds = world
+    row = (np.bincount(join(seconds)["receiver"]) * (usual[2].clocks["island"] > 0)).argmax()
+    pipeline = Pipeline(model_of(listed, [row]))
+    judged(pipeline, seconds)
+    recent, place = (
+        pipeline._calibrator.auditions.recent(START + 60),
+        pipeline.model.sites.places[row],
+    )
+    assert hear(recent, row, place).finding == Finding.AGREES
+    for field, step in ("reading_s", -5000), ("sent_m", 30_000):
+        for at_s in 25, 35, 45:
+            restarted = recent.copy()
+            restarted[field] += step * (recent["time"] > START + at_s)
+            assert hear(restarted, row, place).finding in (Finding.AGREES, Finding.TOO_FEW)
+    recent["reading_s"] += np.random.default_rng(0).normal(0, 1e-5, len(recent))
+    assert hear(recent, row, place).finding == Finding.UNSTEADY

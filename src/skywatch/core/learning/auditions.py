@@ -104,13 +104,25 @@ def hear(recent: Array, row: int, place: np.void) -> Audition:
     if len(timed):
         timed = timed.compress(timed["island"] == np.bincount(timed["island"]).argmax())
     if len(np.unique(timed["aircraft"])) >= FEWEST_AIRCRAFT:
-        return _by_timing(timed[:: -(-len(timed) // _MOST_ECHOES)], place)
+        return _by_steady_stretch(timed[:: -(-len(timed) // _MOST_ECHOES)], place)
     claims = echoes["claim"]
     radius_m = np.linalg.norm(claims, axis=1)
     height_m = radius_m - EQUATOR_RADIUS_M * (1.0 - 0.003353 * (claims[:, 2] / radius_m) ** 2)
     reach_m = _HORIZON_M * (np.sqrt(height_m.clip(0)) + np.sqrt(max(place["alt_m"], 0.0)))
     beyond = _ranges_m(claims, place["lat"], place["lon"], 0.0) > reach_m + _BEYOND_HORIZON_M
     return Audition(Finding.MISPLACED if beyond.mean() > 0.1 else Finding.AGREES)
+
+
+def _by_steady_stretch(echoes: Array, place: np.void) -> Audition:
+    """One restart, of its counter or of the island's time, leaves a half of the echoes steady."""
+    whole = _by_timing(echoes, place)
+    if whole.finding != Finding.UNSTEADY:
+        return whole
+    for half in reversed(np.array_split(echoes[np.argsort(echoes["time"])], 2)):
+        is_enough = len(np.unique(half["aircraft"])) >= FEWEST_AIRCRAFT
+        if is_enough and _by_timing(half, place).finding != Finding.UNSTEADY:
+            return Audition(Finding.TOO_FEW)
+    return whole
 
 
 def _by_timing(echoes: Array, place: np.void) -> Audition:
