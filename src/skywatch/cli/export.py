@@ -23,12 +23,14 @@ from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import reading
 from skywatch.core.engine.tables import track_table, verdict_table
 from skywatch.formats.alerts import alert_table, event_table
+from skywatch.formats.spells import spell_table
 from skywatch.history.archive import export
 from skywatch.history.archive.episodes import steps_from
 from skywatch.history.archive.heard import NO_ID
 from skywatch.history.archive.past import History
 from skywatch.history.archive.recording import Recording
 from skywatch.history.archive.selection import ALWAYS, Selection
+from skywatch.migrations.spells import spells_in
 from skywatch.offline.files.writer import recording_writer, table_writer
 from skywatch.offline.other_frames import EXPORT_COLUMN, other_frames_of
 from skywatch.storage.log import Store
@@ -172,6 +174,20 @@ def area_events(config: Config, out: Path) -> None:
             return event_table([notice async for step in steps for notice in step.notices])
 
     _write(asyncio.run(read()), out, "openings and endings")
+
+
+@command.command()
+@config_option
+@_out_option
+def spells(config: Config, out: Path) -> None:
+    """Write each aircraft's times spoofed, without a fix or degraded, as last known."""
+
+    async def read() -> pa.Table:
+        async with reading(config) as (_, store, _):
+            steps = steps_from(store, ALWAYS.since, await _last_step(config, store))
+            return spell_table([spell async for step in steps for spell in spells_in(step)])
+
+    _write(asyncio.run(read()), out, "spells")
 
 
 class _Stored(NamedTuple):

@@ -16,6 +16,7 @@ from skywatch.base.errors import InputError
 from skywatch.cli import _selecting
 from skywatch.core.intake.records import CLOCKED, FRAME, RECEPTION
 from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Jam, Notice
+from skywatch.formats.spells import Spell
 from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.history.archive import blocks, episodes, export, heard
 from skywatch.history.archive.catalogue import Catalogue, Segment
@@ -287,6 +288,16 @@ def episode_in(news, name):
     found = []
     simulate(scenario, 0)
     return found[0]
+
+
+def test_an_area_event_has_each_of_its_spells_for_as_long_as_that_lasted():
+    name = "area-000001-1000"
+    spell = Spell("000001", "degraded", 990, 1000, area_event=name)
+    news = {
+        1000: {"spells": [spell, Spell("000002", "no_fix", 990, 1000)]},
+        1100: {"spells": [replace(spell, last_seen=1090, ending="recovered")]},
+    }
+    assert episode_in(news, name).spells == [(1, (960, 1120))]
 
 
 def jam_of(name, aircraft, since):

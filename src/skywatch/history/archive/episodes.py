@@ -9,6 +9,7 @@ from typing import Final, NamedTuple
 from skywatch.base.errors import InputError
 from skywatch.cluster.logs import ALERTS
 from skywatch.formats.alerts import Alert, AreaEvent, Jam
+from skywatch.formats.spells import Spell, whole_spells
 from skywatch.formats.steps import Step, decode_step
 from skywatch.history.archive.selection import Period
 from skywatch.storage.log import Store
@@ -40,7 +41,7 @@ async def find(store: Store, names: Collection[str], last: int) -> Episodes:
     found = Episodes(set(), [])
     for name in names:
         reader = await _read(store, name, _began(name), last)
-        if not (reader.incidents or reader.jams):
+        if not (reader.incidents or reader.jams or reader.members):
             kind = "area event" if AREA_EVENT.fullmatch(name) else "incident"
             raise InputError(f"there is no {kind} {name}")
         found.incidents.update(reader.incidents)
@@ -66,7 +67,8 @@ class _Reader:
         self._until = math.inf
         self._mergers: dict[str, str] = {}
         self._alerts: dict[str, list[Alert]] = {}  # by incident
-        self._jams: list[Jam] = []
+        self._jams: list[Jam] = []  # editions 1 and 2 name jammed aircraft in these
+        self._members: list[Spell] = []
 
     @property
     def incidents(self) -> dict[str, list[Alert]]:
@@ -80,19 +82,24 @@ class _Reader:
     def jams(self) -> list[Jam]:
         return [jam for jam in self._jams if jam.area_event in self.names]
 
+    @property
+    def members(self) -> list[Spell]:
+        return [each for each in whole_spells(self._members) if each.area_event in self.names]
+
     def ends_with(self, step: Step[object]) -> bool:
         is_event = self._name.startswith("area-")
         for alert in (delivery.alert for delivery in step.deliveries):
             if is_event or alert.incident == self._name:
                 self._alerts.setdefault(alert.incident, []).append(alert)
         self._jams += step.jams
+        self._members += (each for each in step.spells or () if is_event and each.area_event)
         told: list[Jam | AreaEvent] = [*step.jams, *(notice.event for notice in step.notices)]
         self._mergers |= {news.area_event: news.merged_into for news in told if news.merged_into}
         while more := {n for n, heir in self._mergers.items() if heir in self.names} - self.names:
             self.names |= more
         for event in (notice.event for notice in step.notices):
             if (event.area_event, event.state) == (self._heir, "ended"):
-                if event.merged_into and self.jams:
+                if event.merged_into and (self.jams or self.members):
                     self._heir = event.merged_into
                 else:
                     self._until = event.spoofed_until
@@ -102,6 +109,9 @@ class _Reader:
 
     def spells(self) -> list[tuple[int, Period]]:
         spells = [(a, Period(jam.since, self._until)) for jam in self.jams for a in jam.aircraft]
+        for each in self.members:
+            until = max(each.last_seen, self._until) if each.until is None else each.until
+            spells.append((each.aircraft, Period(each.since, until)))
         for name, alerts in self.incidents.items():
             since = min(_began(name), *(alert.spoofed_from or alert.time for alert in alerts))
             spells.append((alerts[0].aircraft, Period(since, _closed(alerts))))
