@@ -5,6 +5,8 @@ python benchmarks/judge_recording.py FOLDER
 
 import sys
 from collections.abc import Iterator
+from importlib.util import find_spec
+from itertools import compress
 from pathlib import Path
 from typing import Any
 
@@ -26,12 +28,24 @@ class BehindPipeline(Pipeline):
         super().__init__(model)
         self._cost, self._busy_until = cost, 0.0
         self._finished: dict[str, Any] = {}
+        self._pace = None
+        if find_spec("skywatch.live.learning.pace"):  # earlier releases had none
+            from skywatch.live.learning.pace import Pace
+
+            self._pace = Pace()
 
     def _calibrate(self, now: float) -> dict[str, Any]:
         if now < self._busy_until:
             return {}
-        del self._unstudied[: -round(BEHIND_S / TICK_S)]
+        waiting, one_in = (
+            self._unstudied[-round(BEHIND_S / TICK_S) :],
+            self._pace.one_in if self._pace else 1,
+        )
+        ages_s = (np.arange(len(waiting))[::-1] * TICK_S + 0.01).astype(int)
+        self._unstudied = list(compress(waiting, ages_s % one_in == 0))
         self._busy_until = now + self._cost * TICK_S * len(self._unstudied)
+        if self._pace:
+            self._pace.note_round(now, self._busy_until)
         finished, self._finished = self._finished, super()._calibrate(now)
         return finished
 

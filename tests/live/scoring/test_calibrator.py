@@ -9,6 +9,7 @@ from skywatch.cluster.logs import CALIBRATION
 from skywatch.cluster.registry import Change
 from skywatch.core.model.clocks import ClockState
 from skywatch.history.models.parts import Models
+from skywatch.live.learning.calibrator import _Tenure
 from tests.live.scoring.world import SKY, Cluster, receivers
 from tests.storage.log.fake import simulate
 
@@ -50,4 +51,35 @@ def test_a_standby_that_has_learned_nothing_takes_over_with_every_clock():
             assert (later["state"][fine] == ClockState.CALIBRATED).mean() > 0.9
         assert np.median(later["vouched"][fine] - clocks["vouched"][fine]) > 10
 
+    simulate(scenario, 8)
+
+
+def test_one_that_cannot_keep_up_says_so_and_keeps_its_clocks_fresh(monkeypatch):
+    cost, studied, study, revise = [0.0], set(), _Tenure.study, _Tenure.revise_if_due
+
+    def counted(self, training, spans, now):
+        studied.add(int(training.prompt.messages["time"].max(initial=0)))
+        study(self, training, spans, now)
+
+    async def slowly(self, *arguments):
+        await asyncio.sleep(cost[0] * len(studied - {0}))
+        studied.clear()
+        await revise(self, *arguments)
+
+    async def scenario(world):
+        cluster, models = Cluster(world), Models(world.store())
+        await asyncio.sleep(8)
+        node = cluster.views[cluster.active("calibrator")]
+        assert not node.alarms and node.facts["lag_s"] < 2
+        cost[0] = 2.0
+        await asyncio.sleep(26)
+        assert "cannot keep up" in " ".join(node.alarms.values()) and node.facts["lag_s"] < 6
+        clocks = (await models.at(len(world.entries(CALIBRATION)))).clocks
+        assert np.median(node.now() - clocks["vouched"][clocks["island"] > 0]) < 10
+        cost[0] = 0.0
+        await asyncio.sleep(12)
+        assert not node.alarms
+
+    monkeypatch.setattr(_Tenure, "study", counted)
+    monkeypatch.setattr(_Tenure, "revise_if_due", slowly)
     simulate(scenario, 8)

@@ -102,6 +102,13 @@ async def test_a_slow_teacher_keeps_eight_seconds_of_its_own_backlog():
     assert shards.taught() == [(second, 0) for second in range(13, 21)]
 
 
+async def test_a_teacher_that_is_behind_takes_the_newest_second_and_every_third_before():
+    shards = Shards(2)
+    await shards.send([0, 1], range(1, 21))
+    taught = [tuple(each.prompt.copies["receiver"]) for each, _ in shards.receiver.drain(9, 3)]
+    assert taught == [*product([14, 17, 20], [0, 1])]
+
+
 async def test_shards_with_no_aircraft_hold_up_nothing():
     shards = Shards(3)
     await shards.send([0], [1, 2])

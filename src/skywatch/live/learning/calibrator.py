@@ -29,12 +29,14 @@ from skywatch.core.model.sites import make_sites
 from skywatch.history.models.parts import Models, Saved, read_cells
 from skywatch.history.models.versions import Version, Versions, next_version
 from skywatch.live.learning import learner, surveyor
+from skywatch.live.learning.pace import Pace
 from skywatch.live.learning.volunteers import Desk, rows_on_probation
 from skywatch.live.scoring.training import FOR_CALIBRATOR, Receiver
 from skywatch.migrations.clocks import as_written
 from skywatch.storage.log import Duty, Log, Trimmed, Writer
 
 WHOLE_EVERY: Final = 60
+_BEHIND: Final = "behind"
 _GATHER_S: Final = 0.1  # for the other shards' samples of the same second
 
 
@@ -71,7 +73,7 @@ async def run(node: Node) -> None:
         tasks.create_task(student.desk.end_probations())
         node.ready()
         while True:
-            for name in "usable_clocks", "set_aside", "calibration":
+            for name in "usable_clocks", "set_aside", "calibration", "lag_s":
                 node.facts.pop(name, None)
             node.facts["duty"], student.tenure = "standby", None
             following = tasks.create_task(_follow(models, log))
@@ -125,18 +127,26 @@ class _Student:
 
     async def attend(self) -> None:
         async with self._node.store.bus.subscribe(FOR_CALIBRATOR) as inbox:
-            receiver = Receiver(inbox)
+            receiver, pace, uptime = Receiver(inbox), Pace(), asyncio.get_running_loop().time
             while True:
                 await receiver.wait()
                 await asyncio.sleep(_GATHER_S)
                 tenure = self.tenure
                 if not tenure:
                     self._adopt(self._models.current.model)
-                if notes := receiver.drain(len((tenure or self).model.sites.ids)):
+                began = uptime()
+                if notes := receiver.drain(len((tenure or self).model.sites.ids), pace.one_in):
                     await asyncio.to_thread(self._study, tenure, notes, receiver.now)
                 if tenure:
                     await tenure.revise_if_due(self._offered, bool(notes), receiver.now)
                     self._adopt(tenure.model)
+                pace.note_round(began, uptime())
+                self._node.alarms.pop(_BEHIND, None)
+                if pace.is_behind:
+                    self._node.alarms[_BEHIND] = (
+                        "the calibrator cannot keep up and skips samples, so clocks are coarser "
+                        "and alerts may be slower; give its machine more processor time"
+                    )
 
     def _adopt(self, model: Model) -> None:
         if len(model.sites.ids) >= len(self.model.sites.ids):
@@ -193,6 +203,8 @@ class _Tenure:
                 next_version, last, arrays, WHOLE_EVERY, self._made, self._cells
             )
             self._node.facts["calibration"] = await writer.append(entry)
+            if last.stamp.made:
+                self._node.facts["lag_s"] = round(max(self._node.now() - last.stamp.made, 0.0), 1)
 
     def _resume(self, now: float) -> None:
         """Only the first samples tell how old the last version is."""

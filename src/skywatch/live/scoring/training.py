@@ -145,8 +145,11 @@ class Receiver:
         """Until there is something to drain."""
         self._first.append((await anext(self._inbox)).data)
 
-    def drain(self, sites: int) -> list[tuple[Training, Array]]:
-        """What is due, with who was listening, for a teacher that knows this many sites."""
+    def drain(self, sites: int, one_in: int = 1) -> list[tuple[Training, Array]]:
+        """What is due, with who was listening, for a teacher that knows this many sites.
+
+        Only `one_in` so many seconds is given, counted back from the newest.
+        """
         first, self._first = self._first, []
         for data in first + [message.data for message in self._inbox.drain()]:
             with suppress(FormatError):  # from another release
@@ -160,7 +163,8 @@ class Receiver:
             self._spans = unpack_spans(told[-1].spans, told[-1].now)
         if len(self._spans) != sites:
             self._spans = np.append(self._spans, np.zeros(sites, SPAN))[:sites]
-        return [(note.training, self._spans) for note in fresh if not _is_empty(note.training)]
+        kept = (n for n in fresh if (_second_of(self.now) - _second_of(n.now)) % one_in == 0)
+        return [(note.training, self._spans) for note in kept if not _is_empty(note.training)]
 
     def _hold(self, note: _Note, size: int) -> None:
         shard = note.shard

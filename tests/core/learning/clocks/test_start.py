@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from skywatch.core.engine.samples import joined
 from skywatch.core.learning.clocks import ClockCalibrator
 from skywatch.core.model.clocks import ClockState
 from skywatch.core.model.sites import Sites
@@ -175,3 +176,13 @@ def test_few_published_lines_change_from_one_second_to_the_next():
     for name in ("island_s", "rate", "noise_m", "bias_m", "share"):
         assert np.mean(world.clocks[name] != before[name]) < 0.25
     assert np.percentile(world.errors()[0], 99) < 70
+
+
+def test_a_calibrator_that_skips_two_seconds_in_three_starts_and_asks_for_no_more_samples():
+    prompt, behind = World(21, aircraft=600), World(21, aircraft=600)
+    prompt.run(45)
+    for _ in range(15):
+        behind.calibrator.observe(joined([behind.half_second() for _ in range(6)][4:]))
+        behind.clocks = behind.calibrator.publish(START + behind.elapsed_s)
+    assert behind.usable.mean() > 0.9
+    assert np.median(behind.clocks["share"] / prompt.clocks["share"]) < 1.5

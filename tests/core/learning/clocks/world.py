@@ -169,4 +169,6 @@ class World:
         messages["hearers"] = count
         copies["receiver"], copies["reading_s"] = receiver, reading_s
         copies["late_ms"] = 2000 * self.slow[receiver]
-        return Samples(messages[count >= 2], copies)
+        messages, copies = messages[count >= 2], copies[(count >= 2).repeat(count)]
+        messages["first"] = np.cumsum(messages["count"]) - messages["count"]
+        return Samples(messages, copies)

@@ -22,6 +22,7 @@ _MOST_WANDER_M2_S3: Final = 50.0
 _FLOOR: Final = 5000.0**-2
 """A prior on each offset. Those of a whole city add up, and must not outweigh one aircraft."""
 _COMPANY_S: Final = 40.0
+_LONGEST_STEP_S: Final = 12.0  # a calibrator that is behind has few rounds to find a restless clock
 
 TERM = np.dtype(
     [*((name, "f4") for name in ("weight", "a", "b", "c")), ("receiver", "u4"), ("count", "u4")],
@@ -117,9 +118,10 @@ def _apply(track: Record, unknown: Record) -> None:
     change_m, track.last_m = unknown.late_m - track.last_m, unknown.late_m
     track.scatter_m2 += (change_m * change_m / 2.0 - track.scatter_m2) * 0.1
     variance_m2 = max(2.0 / unknown.diagonal, track.scatter_m2) + _LASTING_M**2
+    seconds = min(max(time - track.anchored, 1.0), _LONGEST_STEP_S)
     correct(track, time, unknown.late_m, variance_m2)
     # Corrections that keep one sign mean a clock that wanders faster than its filter follows.
     track.lag_m += (unknown.late_m - track.lag_m) * 0.25 * _LASTING_M / math.sqrt(variance_m2)
     growth = min(track.lag_m * track.lag_m / variance_m2, 0.5) - 0.03
-    wander_m2_s3 = track.wander_m2_s3 * (1.0 + growth)
+    wander_m2_s3 = track.wander_m2_s3 * (1.0 + growth) ** (seconds if growth > 0.0 else 1.0)
     track.wander_m2_s3 = min(max(wander_m2_s3, WANDER_M2_S3), _MOST_WANDER_M2_S3)

@@ -26,6 +26,8 @@ from skywatch.core.model.sites import Sites
 _REBASE_EVERY_S: Final = 86_400.0
 _SPLIT_EVERY_S: Final = 20.0
 _LONGEST_SILENCE_S: Final = 12.0  # a large island's rates can be 12 m/s out
+_SHORTEST_SILENCE_S: Final = 3.5  # a calibrator that is behind studies one second in three
+_BATCH_S: Final = 1.2  # samples come a second's worth at a time, or less
 _OUTLAST_SILENCE: Final = [
     "share",
     "findings",
@@ -53,6 +55,7 @@ class ClockCalibrator:
         self._unrebased_s = 0.0
         self._split_at = self._forget_at = -np.inf
         self._oldest = self._newest = 0.0  # when the samples in use were sent
+        self._sampled_s = 0.0  # of the time since the last publication, that was not skipped
         self._open_window(len(sites.ids))
         self._surveyor = Surveyor(len(sites.ids))
         self._tie_history, self._bearings = TieHistory(), Bearings()
@@ -104,7 +107,8 @@ class ClockCalibrator:
         self._sites.survey(self._window, self._tracks, now)
         self._bearings.review(self._tracks, now)
         due = np.zeros(len(self._tracks), np.bool_)
-        age(self._tracks, now, elapsed_s, due)
+        age(self._tracks, now, elapsed_s, min(self._sampled_s, elapsed_s), due)
+        self._sampled_s = 0.0
         self._acquire(np.flatnonzero(due), now)
         clocks = np.zeros(len(self._tracks), CLOCK)
         report(self._tracks, self._places, now, clocks)
@@ -128,12 +132,13 @@ class ClockCalibrator:
         The few that outlasted it would each seed a patch of one island, kilometres apart.
         """
         bridged_s = min((self._newest - self._oldest) / 2.0, _LONGEST_SILENCE_S)
-        if newest - self._newest > max(bridged_s, DISORDER_S):
+        if newest - self._newest > max(bridged_s, _SHORTEST_SILENCE_S):
             kept = self._tracks[_OUTLAST_SILENCE]
             self._tracks, self._oldest = new_tracks(self._places, 0), newest - DISORDER_S
             self._tracks[_OUTLAST_SILENCE] = kept
             keep_sites(self._tracks, self._clocks)
             self._surveyor.restart()
+        self._sampled_s += min(newest - self._newest, _BATCH_S)
         self._newest = newest
 
     def _open_window(self, receivers: int) -> None:

@@ -27,6 +27,7 @@ _SETTLING_S: Final = 900.0  # a moving site can go minutes without a refit that 
 _SLIPS_REMEMBERED_S: Final = 3600.0
 _USUAL_SLIPS, _USUAL_SLIPS_IN_S = 1.0, 9000.0  # taken as seen, before any clock has been watched
 _OTHERS_SLIPS: Final = 0.5  # the whole network's rate counts for so many of a clock's own
+_RESTLESS_M2_S3, _KNOWN_S = 8.0, 40.0  # any clock may wander so, until it has been watched
 _BRIDGE_EVERY_S: Final = 2.0
 _MAX_BIAS_M: Final = 400.0
 _LEAST_BIAS_M: Final = 15.0
@@ -41,8 +42,11 @@ _NEW_S, _NEW_BOOST = 12.0, 1.6  # for the delays, which are learned from a fifth
 
 
 @kernel
-def age(tracks: Array, now: float, elapsed_s: float, due: Array) -> None:
-    """Let time pass, and mark the clocks that are due for a fit."""
+def age(tracks: Array, now: float, elapsed_s: float, sampled_s: float, due: Array) -> None:
+    """Let time pass, and mark the clocks that are due for a fit.
+
+    Shares go by the time that was sampled, or a calibrator that skipped some would ask for more.
+    """
     fade = math.exp(-elapsed_s / _FORGIVE_S)
     settling = math.exp(-elapsed_s / _SETTLING_S)
     remembered = math.exp(-elapsed_s / _SLIPS_REMEMBERED_S)
@@ -54,8 +58,8 @@ def age(tracks: Array, now: float, elapsed_s: float, due: Array) -> None:
         track.moves *= settling if track.moves > MOVING else fade
         if track.island and _has_lapsed(track, now):
             track.island, track.due = 0, now
-        if elapsed_s > 0.0:
-            _set_share(track, elapsed_s)
+        if sampled_s > 0.0:
+            _set_share(track, sampled_s)
         track.tries = 0
         sound = track.island and is_fresh(track, now) and track.noise_m2 < USUAL_NOISE_M**2
         needy = track.borders or not sound
@@ -73,10 +77,10 @@ def _has_lapsed(track: Record, now: float) -> bool:
 
 
 @inner
-def _set_share(track: Record, elapsed_s: float) -> None:
-    track.sampled_s += elapsed_s * (track.prompted > 0)
+def _set_share(track: Record, sampled_s: float) -> None:
+    track.sampled_s += sampled_s * (track.prompted > 0)
     usual = min(max(_PER_S_AMONG_ONE / max(track.company, 1.0), _LEAST_PER_S), _MOST_PER_S)
-    wanted = usual * elapsed_s * (_NEW_BOOST if track.sampled_s < _NEW_S else 1.0)
+    wanted = usual * sampled_s * (_NEW_BOOST if track.sampled_s < _NEW_S else 1.0)
     change = math.sqrt((wanted + 1.0) / (track.prompted + 1.0))
     track.share = min(max(track.share * change, 0.002), 1.0)
 
@@ -139,7 +143,8 @@ def _describe(track: Record, now: float, clock: Record) -> None:
     unproven.describe(track, clock)
     ties.describe(track.ties, clock)
     coasted_s = now - clock.vouched + FRESH_S
-    clock.wander_m_s = 1.5 * math.sqrt(track.rate_m2_s2 + track.wander_m2_s3 * coasted_s / 3.0)
+    wander_m2_s3 = max(track.wander_m2_s3, _RESTLESS_M2_S3 / (1.0 + track.lined_s / _KNOWN_S) ** 2)
+    clock.wander_m_s = 1.5 * math.sqrt(track.rate_m2_s2 + wander_m2_s3 * coasted_s / 3.0)
 
 
 @inner
