@@ -88,12 +88,7 @@ def test_a_step_back_by_less_than_a_flush_is_no_lag(flush_s, step_s):
     assert errors_s[copies["flags"] & CLOCKED != 0].max() < 0.2
 
 
-SEEMS_PROMPT = pytest.param(
-    13, 1, marks=pytest.mark.xfail(reason="lone-stamp-loses-queue", strict=True)
-)
-
-
-@pytest.mark.parametrize(("high_s", "count"), [(1, 1), (3, 1), (3, 5), SEEMS_PROMPT])
+@pytest.mark.parametrize(("high_s", "count"), [(1, 1), (3, 1), (3, 5), (13, 1)])
 def test_stamps_that_are_too_high_cost_a_queued_feed_no_other_frames_date(high_s, count):
     heard = heard_times(70)
     sent = heard + np.interp(heard - START, [40, 50, 70], [0, 12, 18])

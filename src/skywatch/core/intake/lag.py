@@ -126,9 +126,14 @@ def forget(track: Record) -> None:
 def follow(track: Record, cadence: Record, seconds: float, time: float) -> int:
     """Take in one frame. Returns the epoch of the floor that explains it, now or once confirmed."""
     lag = time - seconds - track.floor
-    queues.note_lag(track.queue, cadence, lag if track.epoch else 0.0, time)
     usual = min(0.15 + 3.0 * track.mean_lag_s, LIVE_S)
     near = -max(usual, 0.6) <= lag <= usual + _DRIFT * (time - track.seen)
+    last_lag = track.last_time - track.last_s - track.floor
+    queued = track.run_frames and not track.run_went_back and last_lag > lag + _LEAST_QUEUE_S
+    if track.epoch and near and queued and track.last_time >= track.run_since:
+        _explain(track, seconds, time)  # one frame alone ends no queue: its stamp may be wrong
+        return int(track.epoch)
+    queues.note_lag(track.queue, cadence, lag if track.epoch else 0.0, time)
     if track.epoch and near and not _follows_step(track, seconds, time, lag):
         _stay(track, seconds, time, lag)
         return int(track.epoch)
