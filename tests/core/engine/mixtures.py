@@ -241,14 +241,15 @@ def count(mixture, queries):
 
 
 DATED = """
-alter table verdicts add column if not exists time_basis text;
 -- `unlagged` is when it would have come with no lag on its line.
 create table heard as select c.*, f.server_time as unlagged
     from copies c join frame_rows f on f.id = c.id % {frames};
--- Each verdict with its nearest sending. `least_s` is the delay that all feeds have always had.
+-- Each verdict with the sending that suits its time best, if its bytes were sent more than once.
+-- `least_s` is the delay that all feeds have always had.
 create table dated as select d.*, least_s from (
     select v.id, v.bytes, v.time, issued, time_basis, counted, seq is null as late,
-        arg_min(s.time, abs(s.time - v.time)) as sent
+        arg_min(s.time, (time_basis = 'arrived' and s.time > v.time + 1, abs(s.time - v.time)))
+            as sent
     from verdicts v join sent s using (bytes)
     join (select bytes, max(clock) > 0 as counted from copies group by bytes) using (bytes)
     where revision = 0 group by all
@@ -256,13 +257,15 @@ create table dated as select d.*, least_s from (
     select seen, min(seen - sent) over (order by seen) as least_s from paired where seen > sent
 ) l on d.issued >= l.seen;
 """
-UNCOUNTED = "bytes not in (select bytes from copies where clock > 0)"
+AMBIGUOUS = """counterless and (
+    bytes not in (select bytes from copies where clock > 0)
+    or bytes[3:8] in (select bytes[3:8] from counts where sent > 1)
+)"""
+"""Bytes of which a copy has no counter, and may be of a repeat for all that it shows."""
 WRONG = {
     "short": BREACHES["no verdict"],
     "second seq": "from counts where numbered > sent and (sent = 1 or not counterless)",
-    "spare": f"""
-        from counts
-        where judged > if(counterless and (sent > 1 or {UNCOUNTED}), copies, sent)""",
+    "spare": f"from counts where judged > if({AMBIGUOUS}, copies, sent)",
     "2 s unjudged": f"""
         select h.id, h.bytes, unlagged, given, issued as last_issued from heard h
         asof left join verdicts v on h.bytes = v.bytes and given + {LONGEST_HOLD_S} >= issued
@@ -288,7 +291,7 @@ WRONG = {
 }
 """Each finds the breaches of one promise. Whatever its basis, no `time` may be `early`."""
 COSTS = {
-    "uncounted twice": f"from counts where sent = 1 and judged > 1 and {UNCOUNTED}",
+    "uncounted twice": f"from counts where sent = 1 and judged > 1 and {AMBIGUOUS}",
     "unjudged repeats": "select unnest(range(judged, sent)) from counts",
     "outvoted": "from paired where outvoted and error_m < 300",
     "misdated": """
