@@ -60,7 +60,7 @@ _NAMED: Final = 5
 RADIO = np.dtype(
     [
         ("steady_since", "f8"),  # Unix time of its last gain step; 0 if none is recent
-        ("zero", "f8"),  # Unix time at which its counter read 0, if it is tied; or else 0
+        ("zero", "f8"),  # Unix time at which its counter read 0, if it is coupled; or else 0
         ("zero_since", "f8"),  # that holds for the copies that came between these server times
         ("zero_ends", "f8"),
         ("floor", "f8"),  # of the path that `delay_s` is for (paths.py); NaN with no counter

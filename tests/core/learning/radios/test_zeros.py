@@ -22,6 +22,7 @@ class Crowd:
     def __init__(self):
         self.radios, self.now = unknown_radios(FEEDS), T0
         self.zeros, self.coming = Zeros(self.radios), np.zeros(0, RECEPTION)
+        self.connection = 0
 
     def hears(self, seconds, late_s=0.0, zeros=ZEROS, aircraft=3, clocked=True, lag_s=0, apart=()):
         for _ in range(seconds):
@@ -33,6 +34,7 @@ class Crowd:
                 rows["receiver"], rows["server_time"] = range(FEEDS), sent + 0.03 + late_s
                 rows["clock"] = (sent - zeros) * COUNTS_PER_S * clocked
                 rows["flags"], rows["lag_s"] = CLOCKED * clocked, lag_s
+                rows["connection"] = self.connection
                 self.coming = np.append(self.coming, rows)
             come = self.coming["server_time"] <= self.now
             for shard in range(3):
@@ -148,3 +150,26 @@ def test_one_early_stamp_is_no_step():
     crowd.coming["clock"][-1] -= COUNTS_PER_S
     crowd.coming["lag_s"] = 0.2 + only([7], 1)
     assert not crowd.hears(3).radios["zero_since"].any()
+
+
+def test_a_counter_that_restarts_as_it_redials_has_no_queue_of_its_old_uptime():
+    """Slow feeds go on bringing messages that it heard before, and those bear out its old zero."""
+    late_s, restarted = only(range(4, FEEDS), 10), ZEROS + only([0], 1000)
+    crowd = Crowd().hears(15, late_s)
+    crowd.connection = 1
+    for _ in range(12):
+        assert crowd.hears(1, late_s, restarted).radios["queued"].max() <= 11
+    assert crowd.has(restarted)
+
+
+def test_the_level_outlives_every_counter_that_prompt_arrivals_dated():
+    crowd, zeros = Crowd().hears(5).hears(10, 6), ZEROS.copy()
+    for feed in range(FEEDS):
+        zeros[feed] += 100 + feed
+        crowd.hears(10, 6, zeros)
+    assert crowd.has(zeros)
+
+
+def test_a_queued_crowd_whose_counters_all_go_back_gets_no_zeros_from_its_arrivals():
+    crowd = Crowd().hears(5).hears(10, 6).hears(20, 6, ZEROS + 4)
+    assert not crowd.radios["zero"].any() and not crowd.radios["queued"].any()

@@ -1,4 +1,4 @@
-"""How far behind the feeds are that no tie dates, by when others had the same messages.
+"""How far behind the feeds are that no zero dates, by when others had the same messages.
 
 Their copies come after those messages have closed, so `delays` cannot see it. A delay that no
 counter measures may change at any time, so such a feed's dates are only rough.
