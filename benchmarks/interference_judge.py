@@ -23,6 +23,7 @@ QUORUM, PROMPT_S = 5, 10.0
 _WELL_HEARD_COPIES, _WELL_HEARD_S = 3.0, 5
 _HOLDS_SHARE, _HOLDS_FEWEST = 0.25, 3  # of a burst's victims, that make another's event its own too
 _SLACK_S = 5.0
+_SAMPLED_S, _SAMPLED_KM = 0.15, 0.1  # when in each second the true place is taken, and its error
 _GAP_KM, _CORRIDOR_KM, _HIGH_M = 50.0, 200.0, 6000.0
 
 
@@ -68,8 +69,8 @@ class Truth:
 
     def place(self, aircraft: int, time: float) -> tuple[float, float]:
         flight = self._flights[aircraft]
-        then = flight[min(flight["time"].searchsorted(time - 0.5), len(flight) - 1)]
-        return then["lat"], then["lon"]
+        lat, lon = (np.interp(time - _SAMPLED_S, flight["time"], flight[n]) for n in ("lat", "lon"))
+        return lat, lon
 
     def is_plain(self, spell: TrueSpell) -> bool:
         """It lasted 10 s, and its aircraft was well heard as it began."""
@@ -239,18 +240,21 @@ class Judge:
             self._note("events: its spells that a source caused", is_victim)
         if len(heard) >= QUORUM:
             self._judge_area(row, _places(heard), _places([*firsts.values()]))
-            self._note("events: seconds out, start", abs(row["spoofed_from"] - bursts[0].since))
-        if bursts[-1].until < self._truth.end - 180 and bursts[-1].until == self._last_on(number):
-            self._note("events: seconds out, end", abs(row["spoofed_until"] - bursts[-1].until))
-            self._note(
-                "events: recovered, 3 minutes after it stopped", row["ending"] == "recovered"
-            )
-        elif bursts[-1].until == self._truth.end:
-            self._note("events: not recovered, while it is on", row["ending"] != "recovered")
+            self._judge_times(row, bursts, [each.since for each in heard])
         self._judge_location(row, number)
 
-    def _last_on(self, source: int) -> float:
-        return max(until for _, until in self._world.sources[source].on)
+    def _judge_times(self, row: Row, bursts: list[Burst], struck: list[float]) -> None:
+        """Its start is right from when the source came on to its first well-heard victim."""
+        since, until = row["spoofed_from"], row["spoofed_until"]
+        began, stopped = bursts[0].since, bursts[-1].until
+        self._note("events: seconds out, start", max(began - since, since - min(struck), 0.0))
+        recovered = row["ending"] == "recovered"
+        is_last = stopped == self._world.sources[bursts[0].source].on[-1][1]
+        if stopped == self._truth.end:
+            self._note("events: not recovered, while it is on", not recovered)
+        elif is_last and stopped < self._truth.end - 180:
+            self._note("events: seconds out, end", max(max(struck) - until, until - stopped, 0.0))
+            self._note("events: recovered, 3 minutes after it stopped", recovered)
 
     def _judge_area(self, row: Row, well_heard: Array, every: Array) -> None:
         middle = row["struck_lat"], row["struck_lon"]
@@ -319,7 +323,9 @@ class Judge:
             then = self._truth.place(truth.aircraft, truth.since)
             out_km = apart_m(*then, first["lat"], first["lon"]) / 1000
             self._note(f"{name} km out", out_km)
-            self._note(f"{name} inside its radius", out_km <= (first["radius_km"] or 0.0) + 0.25)
+            self._note(
+                f"{name} inside its radius", out_km <= (first["radius_km"] or 0.0) + _SAMPLED_KM
+            )
         until = self._truth.until(truth)
         if (
             until < self._truth.end - 45
