@@ -22,7 +22,10 @@ import uvloop
 from skywatch.cluster.config import Layout
 from skywatch.cluster.registry import Change, Receiver, uuid_digest
 from skywatch.core.intake import passes
-from skywatch.live.ingest import direct, gossip, node, parser
+from skywatch.live.ingest import node
+from skywatch.live.ingest.batching import parser
+from skywatch.live.ingest.connections import direct
+from skywatch.live.ingest.peers import gossip
 from skywatch.testbed.simulator.live import Route, feed
 from skywatch.testbed.simulator.scenario import SCENARIOS, Scenario
 from skywatch.testbed.simulator.simulation import Simulation

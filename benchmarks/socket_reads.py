@@ -17,8 +17,8 @@ from functools import partial
 
 import uvloop
 
-from skywatch.live.ingest.connections import Connection
-from skywatch.live.ingest.sweep import Feeders
+from skywatch.live.ingest.connections.connection import Connection
+from skywatch.live.ingest.connections.sweep import Feeders
 
 FLUSH, FLUSH_S, RUN_S, ROUNDS = bytes(400), 0.05, 5.0, 3
 

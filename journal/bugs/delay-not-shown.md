@@ -12,7 +12,7 @@ A resend 47 s after the repair breaks one of them, whatever the status says. The
 | Count as behind while a connection that was sent away is open | One feeder that never reads keeps it on for good. |
 | Keep-alive probes alone | They show that a feeder is alive, not that it holds frames. |
 | Make the feeder's kernel resend at once | We found nothing that a server may send to reset that timer. |
-| **Ask our kernel when each connection's last bytes came** | Kept, in live/ingest/resends.py. |
+| **Ask our kernel when each connection's last bytes came** | Kept, in live/ingest/delays/resends.py. |
 
 If most connections that were sending stopped just as the node was cut off or paused, the path was cut. The log then says that more is to come, which operators see as
 `partial`, until each of them has delivered or closed. Receivers that feed another node too are not waited for. One that never does is given up after three times the
@@ -29,13 +29,13 @@ under no status before, and none after. A machine that wakes probes at once, so 
 **The cost.** Two small packets every 4 s on an idle connection.
 
 **A cut from the feeders alone** showed nothing at all, since the node still reached its peers and so saw no outage. In `local --world small --seed 9110 cut-feeders`, 383 deliveries came up to 33 s late under no status.
-Silence alone cannot be the sign, as feeders may be idle, and the probes every 4 s come too late. So up to 15 connections are probed every second (live/ingest/lookouts.py).
+Silence alone cannot be the sign, as feeders may be idle, and the probes every 4 s come too late. So up to 15 connections are probed every second (live/ingest/delays/partition_probe.py).
 If most of those have answered nothing for 2.5 s, the wait above begins. The same run then had none, and `partial` ended 15 s after the repair. Probing all of them so often would cost a large crowd four times the packets.
 
 Both runs also broke "recorded once", by 5 and 9 receptions. Their feeders' buffers filled just after the repair, before their kernels resent, and they hung up. That is a stated limit of one connection, which the check excuses only during a fault.
 
 **A choked link** had seemed harmless, since `choke-link` and `choke-machine` also hold up the node's log. `choke-feed-port` holds only its feeders, to about a third of what they need, for 25 s.
-Most still answer, so the lookouts see no cut. But their counters show the queue, and a node now counts as behind while over a quarter of those that it hears are 2.5 s late (live/ingest/congestion.py).
+Most still answer, so the lookouts see no cut. But their counters show the queue, and a node now counts as behind while over a quarter of those that it hears are 2.5 s late (live/ingest/delays/congestion.py).
 A majority would be too slow a sign: of 24 feeders, 15 owed frames after 5 s, and only 3 had delivered late ones. One run each, on the small world:
 
 | after the queue has gone, silent feeders are waited for | seed | late under no status | the last late verdict; the end of `partial`, in seconds after the repair |
@@ -63,7 +63,7 @@ That case then had about 10 s of `partial`. Seed 9413 of the choke had none late
 **A pause that stops the machine's clock** leaves no gap in its uptime or its kernel's timers. The only sign is the leap as it learns the time again, which now begins the same wait. That is tested with a stepped clock, and not on a real virtual machine.
 
 **A queue that drops nothing** in front of feeds with no counters has one sign: they send less. Each feed's usual flow is now the median of its last four minutes, in frames of every kind, since jamming takes positions away and leaves the other frames.
-A feed of several aircraft is held up once it owes 0.4 s of that flow below half of it, and until it has made that up. The quarter rule above then applies (live/ingest/flows.py).
+A feed of several aircraft is held up once it owes 0.4 s of that flow below half of it, and until it has made that up. The quarter rule above then applies (live/ingest/delays/flows.py).
 
 | considered | why not |
 | --- | --- |

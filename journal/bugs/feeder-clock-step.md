@@ -14,5 +14,5 @@ and is a flood again. Instead the pieces keep their spacing, the wall clock give
 `clocked` flag. They are judged, but their times are not evidence, even when the clock was right. The same goes for a spool
 that an earlier release wrote.
 
-Tests: `test_a_step_of_the_wall_clock_changes_no_age` and the next in tests/feed/test_spool.py; in tests/live/ingest/test_cutter.py,
+Tests: `test_a_step_of_the_wall_clock_changes_no_age` and the next in tests/feed/test_spool.py; in tests/live/ingest/test_batcher.py,
 `test_a_spool_that_is_dated_before_what_its_feed_last_sent_is_no_flood` and the one before it.

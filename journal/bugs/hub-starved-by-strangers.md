@@ -9,7 +9,7 @@ in that test is now 1.7 s.
 
 The cost: a hub can flood for one whole sweep before it is slowed.
 
-Tests: `test_a_hub_pays_only_for_its_listed_receivers` in tests/live/ingest/test_cutter.py, and
+Tests: `test_a_hub_pays_only_for_its_listed_receivers` in tests/live/ingest/test_batcher.py, and
 `test_a_hubs_socket_holds_a_sweeps_worth_and_its_strangers_are_read_at_once` in tests/live/ingest/test_node.py.
 
 **Strangers were then free.** A sweep's 16 MiB of them took 59 ms to parse, or 30% of a node's time. They now have an allowance of their own, 2 MiB a sweep for each hub, which is 4%.

@@ -9,4 +9,4 @@ from going on until the spool catches up, so a long one had nothing but its savi
 After a step back of over 60 s the feed's time now runs on from where it was. Doing so after every step would let a feeder earn time by going to and fro. A long
 step needs an old piece, and those are [held to the node's clock](redial-evades-flood-limits.md) as well. Both triggers now leave 0 of 48,000 unjudged.
 
-Test: `test_a_long_spool_that_is_dated_before_what_its_feed_last_sent_is_charged_to_its_own_time` in tests/live/ingest/test_cutter.py.
+Test: `test_a_long_spool_that_is_dated_before_what_its_feed_last_sent_is_charged_to_its_own_time` in tests/live/ingest/test_batcher.py.

@@ -10,5 +10,5 @@ Keeping them in the registry would have cost a commit for each sign of a flood.
 The cost: one bad connection now sets aside the receiver's good one too, which is what its page already said. Another node hears within 2 s,
 and uses the receiver until then. The reports have a new format and subject, so nodes of 4e097ac do not hear them.
 
-Tests: `test_a_quarantine_holds_on_a_new_connection_and_ends_on_time` in tests/live/ingest/test_cutter.py, and
+Tests: `test_a_quarantine_holds_on_a_new_connection_and_ends_on_time` in tests/live/ingest/test_batcher.py, and
 `test_a_quarantine_follows_its_receiver_to_another_node` in tests/live/ingest/test_node.py.

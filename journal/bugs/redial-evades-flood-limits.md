@@ -14,9 +14,9 @@ limit for good. Old pieces are now also held to 10 new addresses a second by the
 flagged as excess but refused, unacknowledged, so an honest spool of many days is only slowed.
 
 Tests: `test_a_receiver_that_dials_quickly_gets_no_fresh_allowances` and
-`test_made_up_ages_do_not_lift_the_limit_on_new_addresses` in tests/live/ingest/test_cutter.py.
+`test_made_up_ages_do_not_lift_the_limit_on_new_addresses` in tests/live/ingest/test_batcher.py.
 
-**Four connections had four allowances.** An address is now charged to the receiver once, whichever connections meet it, so honest ones do not starve one another (live/ingest/siblings.py). Old spools are left out.
+**Four connections had four allowances.** An address is now charged to the receiver once, whichever connections meet it, so honest ones do not starve one another (live/ingest/batching/siblings.py). Old spools are left out.
 Keeping every receiver's addresses twice would cost a look-up for each reception, so that begins only once its feeds have together spent 1,000. Of 16,000 addresses on four connections, 4,000 now pass, and the receiver is quarantined.
 It costs 0.05 ms a tick with 4,500 feeds. Test: `test_a_receivers_further_connections_bring_no_further_allowances`.
 

@@ -19,4 +19,4 @@ the old error until it is upgraded.
 
 The same test now has no second verdict among 10,813, no wrong `after_seq` among 2,781, and `time` within 0.3 s.
 
-Tests: `test_a_spool_that_queues_on_a_slow_line_keeps_its_age` and the next, in tests/live/ingest/test_cutter.py.
+Tests: `test_a_spool_that_queues_on_a_slow_line_keeps_its_age` and the next, in tests/live/ingest/test_batcher.py.

@@ -96,7 +96,7 @@ A true overlap of equal paths sends the same, and the tests require that to be e
 The first table's 36 are probably rounding: an age is known only to a fifth.
 
 Tests: `test_a_sparse_feed_loses_nothing_and_is_doubled_only_by_dialling_a_paused_node` in tests/history/archive/test_stamps.py, and
-`test_export_tells_a_copy_from_a_repeat_by_the_connections_ages` in tests/live/ingest/test_cutter.py. The limit's two worlds are in test_recording.py: `test_a_connections_only_row_is_kept_if_it_opened_after_its_twin_came`, and `test_a_connection_has_no_twins_on_one_that_ended_before_it_began`.
+`test_export_tells_a_copy_from_a_repeat_by_the_connections_ages` in tests/live/ingest/test_batcher.py. The limit's two worlds are in test_recording.py: `test_a_connections_only_row_is_kept_if_it_opened_after_its_twin_came`, and `test_a_connection_has_no_twins_on_one_that_ended_before_it_began`.
 
 The table on handing over is from before [a further mend](two-redials-exported-twice.md).
 

@@ -12,4 +12,4 @@ A second timer could do the same to a feeder that had just enrolled, while the n
 **On a cluster,** with `crowded` and one connection, we froze one ingest node for 16 s, after it had accepted its 700 feeders and before they named themselves.
 Without the cure it lost 122,095 receptions (seed 9413), and with it none (9414). A freeze from before they dialled lost none either way (9412, 9403), so our first staging proved nothing.
 
-Tests: tests/live/ingest/test_door.py.
+Tests: tests/live/ingest/test_acceptor.py.

@@ -28,7 +28,7 @@ BUGS = {
     "ingest drops what waits": Bug(
         "recorded once",
         "crash-two-replicas",
-        "live/ingest/recorder.py",
+        "live/ingest/recording/recorder.py",
         "batch = parcel.batch or await asyncio.to_thread(self._holding.read, number)",
         "batch = parcel.batch if parcel.is_fresh(self.through) else empty_batch()",
     ),

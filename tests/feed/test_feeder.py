@@ -11,7 +11,7 @@ import pytest
 from skywatch.cluster.planning.certificates import Authority
 from skywatch.core.intake.beast import parse
 from skywatch.core.intake.records import BACKLOG
-from skywatch.live.ingest.relays import Relay
+from skywatch.live.ingest.connections.relays import Relay
 from skywatch_feed import cli, feeder
 from skywatch_feed.decoder import PIECE_S, whole_frames
 from skywatch_feed.feeder import Credentials, Feeder

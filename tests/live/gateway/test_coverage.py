@@ -13,7 +13,7 @@ from skywatch.client import Client
 from skywatch.cluster.logs import LISTENERS
 from skywatch.core.coverage import roll
 from skywatch.live.gateway import coverage, geojson
-from skywatch.live.ingest import peers
+from skywatch.live.ingest.peers import reports as peers
 from skywatch.live.learning.surveyor import map_coverage, warm
 from tests.core.coverage.country import EVERYONE, Country, beyond
 from tests.live.delivery.outcomes import EAST, WEST

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION
-from skywatch.live.ingest.congestion import Congestion
-from skywatch.live.ingest.connections import Sweep
-from skywatch.live.ingest.flows import Flows
+from skywatch.live.ingest.connections.connection import Sweep
+from skywatch.live.ingest.delays.congestion import Congestion
+from skywatch.live.ingest.delays.flows import Flows
 
 LATE = CLOCKED | BACKLOG
 

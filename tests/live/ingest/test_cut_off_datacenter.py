@@ -6,8 +6,9 @@ import time
 
 import pytest
 
-from skywatch.live.ingest import door, peers
 from skywatch.live.ingest import node as ingest
+from skywatch.live.ingest.connections import acceptor
+from skywatch.live.ingest.peers import reports as peers
 from skywatch.live.ingest.stance import HOPELESS_TICKS
 from skywatch_feed.wire import Hello, Piece, Welcome, encode, receive
 from tests.live.ingest.rig import Rig, until
@@ -28,7 +29,7 @@ async def test_it_takes_plain_beast_onto_its_disk_and_records_it_after_a_crash()
         rig.world.isolate("a")
         writer.write(messages(range(10)))
         await until(lambda: "cut off" in str(rig.nodes[0].problems()))
-        await asyncio.sleep(door.CLOSING_S + 1)
+        await asyncio.sleep(acceptor.CLOSING_S + 1)
         held = len([*rig.nodes[0].data_dir.glob("*.parcel")])
         _, newcomer = await rig.connect("r1")
         newcomer.write(messages(range(10)))

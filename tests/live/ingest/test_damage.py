@@ -11,10 +11,10 @@ import pytest
 
 from skywatch.core.intake.records import BACKLOG
 from skywatch.live.ingest import node as ingest
-from skywatch.live.ingest import recorder as recording
-from skywatch.live.ingest.holding import Holding
-from skywatch.live.ingest.recorder import LostError
-from skywatch.live.ingest.reserve import RESERVE_BYTES
+from skywatch.live.ingest.recording import recorder as recording
+from skywatch.live.ingest.recording.holding import Holding
+from skywatch.live.ingest.recording.recorder import LostError
+from skywatch.live.ingest.recording.reserve import RESERVE_BYTES
 from tests.feed.test_feeder import feeding
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_recorder import Log, batch_of
@@ -43,7 +43,7 @@ async def test_a_start_records_all_but_the_damaged_file_and_counts_it(
     for number in range(3):
         Holding(tmp_path).hold(number, batch_of([number]))
     (tmp_path / "1.spare").unlink()
-    monkeypatch.setattr("skywatch.live.ingest.holding.LASTING_S", 0.0)
+    monkeypatch.setattr("skywatch.live.ingest.recording.holding.LASTING_S", 0.0)
 
     def failing(path):
         if path == victim:
@@ -178,7 +178,7 @@ def test_a_held_file_is_given_up_only_after_many_tries_however_far_apart(tmp_pat
     holding.hold(0, batch_of([0]))
     monkeypatch.setattr(Path, "read_bytes", mock.Mock(side_effect=OSError(errno.EIO, "failed")))
     monkeypatch.setattr(
-        "skywatch.live.ingest.holding.time", mock.Mock(monotonic=lambda: 3600.0 * tries)
+        "skywatch.live.ingest.recording.holding.time", mock.Mock(monotonic=lambda: 3600.0 * tries)
     )
     while (tries := tries + 1) < 100:
         with contextlib.suppress(OSError):

@@ -10,8 +10,8 @@ from skywatch.cluster.health import DRAINED
 from skywatch.cluster.registry import Change
 from skywatch.cluster.supervision.processes import INGEST_GRACE_S
 from skywatch.live.ingest import node as ingest
-from skywatch.live.ingest import recorder
-from skywatch.live.ingest.holding import Holding
+from skywatch.live.ingest.recording import recorder
+from skywatch.live.ingest.recording.holding import Holding
 from tests.core.intake.streams import beast
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import messages

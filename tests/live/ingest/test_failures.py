@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from skywatch.cluster.config import Lost
 from skywatch.cluster.registry import Change
-from skywatch.live.ingest import door
 from skywatch.live.ingest import node as ingest
-from skywatch.live.ingest.holding import Holding
+from skywatch.live.ingest.connections import acceptor
+from skywatch.live.ingest.recording.holding import Holding
 from skywatch.storage.log import Fenced
 from tests.core.intake.streams import beast, hello
 from tests.live.ingest.rig import Rig, until
@@ -123,7 +123,9 @@ async def test_a_deposed_node_does_not_end_while_its_disk_refuses(monkeypatch):
 async def test_a_stop_waits_for_a_connection_that_it_cannot_yet_accept(monkeypatch):
     monkeypatch.setattr(ingest, "STOP_TICKS", 1)
     async with Rig() as rig:
-        with mock.patch.object(door, "_require_spare_files", side_effect=OSError(errno.EMFILE, "")):
+        with mock.patch.object(
+            acceptor, "_require_spare_files", side_effect=OSError(errno.EMFILE, "")
+        ):
             _, writer = await rig.connect("r0")
             writer.write(messages([0]))
             writer.close()

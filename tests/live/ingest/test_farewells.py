@@ -12,7 +12,7 @@ import pytest
 
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest import stance
-from skywatch.live.ingest.sweep import Feeders
+from skywatch.live.ingest.connections.sweep import Feeders
 from skywatch.testbed.simulator import readsb
 from tests.core.intake.streams import hello
 from tests.live.ingest.rig import Rig, until
@@ -103,7 +103,7 @@ async def test_a_node_that_is_cut_off_and_full_sends_its_feeders_on(monkeypatch)
         reader, _writer = await rig.connect("r0")
         await cut_off(rig)
         with monkeypatch.context() as patch:
-            patch.setattr("skywatch.live.ingest.recorder.Recorder.is_full", True)
+            patch.setattr("skywatch.live.ingest.recording.recorder.Recorder.is_full", True)
             await until(reader.at_eof)
         rig.world.cuts.clear()
 

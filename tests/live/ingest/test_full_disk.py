@@ -9,8 +9,8 @@ import threading
 import pytest
 
 from skywatch.base import edition
-from skywatch.live.ingest import holding, recorder, reserve
-from skywatch.live.ingest.holding import Holding
+from skywatch.live.ingest.recording import holding, recorder, reserve
+from skywatch.live.ingest.recording.holding import Holding
 from tests.core.intake.streams import hello
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import closed, messages, stall_commits

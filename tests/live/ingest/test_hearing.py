@@ -4,7 +4,7 @@ import asyncio
 
 import numpy as np
 
-from skywatch.live.ingest import peers
+from skywatch.live.ingest.peers import reports as peers
 from tests.core.intake.streams import beast, position, with_parity
 from tests.core.intake.test_fixes import NO_FIX
 from tests.live.ingest.rig import Rig

@@ -19,13 +19,16 @@ from skywatch.cluster import edits
 from skywatch.cluster.registry import Author, Change, Receiver, uuid_digest
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, YOUNG
 from skywatch.formats.receptions import decode_batch
-from skywatch.live.ingest import door, peers, ports, recorder, stance, sweep
 from skywatch.live.ingest import node as ingest
-from skywatch.live.ingest.connections import Connection
+from skywatch.live.ingest import stance
+from skywatch.live.ingest.connections import acceptor, ports, sweep
+from skywatch.live.ingest.connections.connection import Connection
+from skywatch.live.ingest.connections.sweep import CONNECTIONS_PER_SENDER
 from skywatch.live.ingest.enquiry import HubState, ask_nodes, receivers_in
-from skywatch.live.ingest.slices import decode_watermark, subscribe_to_watermarks
+from skywatch.live.ingest.for_scorers.slices import decode_watermark, subscribe_to_watermarks
+from skywatch.live.ingest.peers import reports as peers
+from skywatch.live.ingest.recording import recorder
 from skywatch.live.ingest.stance import Health
-from skywatch.live.ingest.sweep import CONNECTIONS_PER_SENDER
 from skywatch.testbed.simulator.beast import HEARTBEAT
 from skywatch_feed.wire import Hello, Piece, encode
 from tests.core.intake.streams import beast, hello, position, real_capture
@@ -66,7 +69,7 @@ async def send_away(rig, reader):
 
 def filter_or_skip(sock):
     try:
-        door.ignore_new_connections(sock)
+        acceptor.ignore_new_connections(sock)
     except OSError as error:
         pytest.skip(f"this kernel allows no socket filter: {error}")
 
@@ -140,7 +143,7 @@ async def test_the_real_capture_gives_all_its_positions():
     ],
 )
 async def test_a_feeder_that_does_not_name_a_receiver_is_refused(greeting, reason, monkeypatch):
-    monkeypatch.setattr(door, "HANDSHAKE_S", 1.0)
+    monkeypatch.setattr(acceptor, "HANDSHAKE_S", 1.0)
     with structlog.testing.capture_logs() as lines:
         async with Rig() as rig:
             reader, writer = await rig.connect()
@@ -347,7 +350,7 @@ async def test_correcting_a_site_keeps_its_connection_and_loses_nothing():
 
 
 async def test_noise_floods_and_idle_connections_harm_no_other_feeder(monkeypatch):
-    monkeypatch.setattr(door, "MOST_HANDSHAKES", 16)
+    monkeypatch.setattr(acceptor, "MOST_HANDSHAKES", 16)
     async with Rig() as rig:
         idle = [await rig.connect() for _ in range(40)]
         floods = [await rig.connect("r0") for _ in range(CONNECTIONS_PER_SENDER + 2)]
@@ -498,7 +501,7 @@ async def test_frames_that_the_network_held_past_the_farewell_are_recorded():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
         await send_away(rig, reader)
-        await asyncio.sleep(door.CLOSING_S + 1)
+        await asyncio.sleep(acceptor.CLOSING_S + 1)
         writer.write(messages(range(10)))
         writer.close()
         await until(lambda: rig.nodes[0].facts["feeders"] == 0)
@@ -537,7 +540,7 @@ async def test_a_backlog_is_read_to_its_end_though_the_farewell_is_over(monkeypa
 async def test_a_closing_port_makes_no_connection_that_it_will_not_read(monkeypatch):
     with socket.socket() as probe:
         filter_or_skip(probe)
-    monkeypatch.setattr(door, "CLOSING_S", 2.0)
+    monkeypatch.setattr(acceptor, "CLOSING_S", 2.0)
     async with Rig() as rig:
         reader, _writer = await rig.connect("r0")
         await until(lambda: rig.nodes[0].facts.get("feeders"))
@@ -566,7 +569,7 @@ async def test_a_closing_port_waits_for_a_connection_that_only_the_feeder_has_op
         _reader, _writer = await rig.connect("r0")
         _, late = await rig.connect()
         await cut_off(rig)
-        await asyncio.sleep(door.CLOSING_S + 1)
+        await asyncio.sleep(acceptor.CLOSING_S + 1)
         late.write(hello(uuid_of("r1")) + messages(range(10)))
         late.close()
         rig.world.cuts.clear()
@@ -574,7 +577,7 @@ async def test_a_closing_port_waits_for_a_connection_that_only_the_feeder_has_op
 
 
 async def test_a_connection_that_stays_half_open_does_not_keep_a_port_shut(half_open, monkeypatch):
-    monkeypatch.setattr(door, "LONGEST_CLOSING_S", 1.0)
+    monkeypatch.setattr(acceptor, "LONGEST_CLOSING_S", 1.0)
     async with Rig() as rig:
         _reader, _writer = await rig.connect("r0")
         _, _scanner = await rig.connect()

@@ -5,8 +5,8 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from skywatch.live.ingest.pairs import PARTED_REPORTS
-from skywatch.live.ingest.peers import MOST_FEEDERS, SPARE_FEEDERS, Peers, Report, as_bits
+from skywatch.live.ingest.peers.pairs import PARTED_REPORTS
+from skywatch.live.ingest.peers.reports import MOST_FEEDERS, SPARE_FEEDERS, Peers, Report, as_bits
 
 
 class Network:

@@ -2,8 +2,8 @@
 
 import pytest
 
-from skywatch.live.ingest.lookouts import Lookouts
-from skywatch.live.ingest.resends import Resends
+from skywatch.live.ingest.delays.partition_probe import PartitionProbe
+from skywatch.live.ingest.delays.resends import Resends
 
 
 class Feeder:
@@ -30,7 +30,7 @@ class Node:
         self.now = 1000.0
         self.feeders = [Feeder(self) for _ in range(feeders)]
         self._resends = Resends(lambda _ago_s: dict.fromkeys(self.feeders, only_way))
-        self._lookouts = Lookouts(self.feeders)
+        self._probe = PartitionProbe(self.feeders)
         self.run(1, self.feeders)
 
     def run(self, seconds, heard=(), cut=False, from_peers=True, congested=False):
@@ -40,7 +40,7 @@ class Node:
             self.now += 0.2
             for feeder in heard:
                 feeder.arrived = self.now
-            connected, cut_s = not (cut and from_peers), self._lookouts.cut_for_s()
+            connected, cut_s = not (cut and from_peers), self._probe.cut_for_s()
             ticks += self._resends.are_awaited(self.now, connected=connected, cut_s=cut_s)
             self._resends.note_congestion(self.now, congested * (2.5 + tick / 5))
             for feeder in self.feeders:

@@ -20,13 +20,13 @@ from skywatch.core.intake.records import (
     empty_batch,
 )
 from skywatch.formats.receptions import Header, decode_batch, decode_header, encode_entry
-from skywatch.live.ingest import holding
-from skywatch.live.ingest import recorder as recording
-from skywatch.live.ingest.courier import Courier
-from skywatch.live.ingest.peers import Report, as_bits
-from skywatch.live.ingest.receipts import FIRST, KEPT_MINUTES, receipts_for
-from skywatch.live.ingest.recorder import Outlet, Recorder
-from skywatch.live.ingest.sieve import Sieve
+from skywatch.live.ingest.peers.courier import Courier
+from skywatch.live.ingest.peers.reports import Report, as_bits
+from skywatch.live.ingest.recording import holding
+from skywatch.live.ingest.recording import recorder as recording
+from skywatch.live.ingest.recording.deduplication import Deduplicator
+from skywatch.live.ingest.recording.receipts import FIRST, KEPT_MINUTES, receipts_for
+from skywatch.live.ingest.recording.recorder import Outlet, Recorder
 from tests.storage.log.fake import MACHINES, now, simulate
 
 RECEIVERS, PER_S, TICK_S, START = 12, 120, 0.2, 1200.0
@@ -109,7 +109,7 @@ class Crowd:
 
         outlet = Outlet(commit, lambda _: asyncio.sleep(0))
         recorder = Recorder(outlet, last, self.disks[index], self.every_s)
-        courier = Courier(store.bus, index, recorder.sieve, MACHINES.__getitem__)
+        courier = Courier(store.bus, index, recorder.deduplicator, MACHINES.__getitem__)
         jobs = courier.run(), recorder.commit_each_tick(), recorder.hold_while_slow()
         await asyncio.gather(*jobs, self.read(index, recorder, courier))
 
@@ -137,9 +137,11 @@ class Crowd:
             read.append(copies["body"].tolist())
             span = max(opened, time - 16), time - self.delays_s[index]
             batch = Batch(copies, np.array([(*span, row) for row in fed[index]], UPTIME))
-            recorder.sieve.is_well = recorder.ticks_behind < 3 and not recorder.has_backlog
+            recorder.deduplicator.is_well = recorder.ticks_behind < 3 and not recorder.has_backlog
             through = time // TICK_S * TICK_S
-            recorder.add(recorder.sieve.sift(batch, through, self.every_s, NOBODY), through, False)
+            recorder.add(
+                recorder.deduplicator.sift(batch, through, self.every_s, NOBODY), through, False
+            )
 
 
 @pytest.fixture
@@ -303,10 +305,10 @@ def run_of_five():
 
 
 def sieve_with_receipt(recorded):
-    receipts, sieve = receipts_for(recorded, np.ones(2, bool)), Sieve()
+    receipts, deduplicator = receipts_for(recorded, np.ones(2, bool)), Deduplicator()
     receipts["rank"] = FIRST
-    sieve.hear(receipts)
-    return sieve
+    deduplicator.hear(receipts)
+    return deduplicator
 
 
 @pytest.mark.parametrize(
@@ -334,10 +336,10 @@ def test_a_receipt_needs_a_counter_and_serves_one_receiver_once():
 
 @pytest.mark.parametrize(("minutes", "left"), [(KEPT_MINUTES, 0), (2 * KEPT_MINUTES, 5)])
 def test_an_unused_receipt_is_forgotten(minutes, left):
-    sieve = sieve_with_receipt(run_of_five())
+    deduplicator = sieve_with_receipt(run_of_five())
     for minute in range(minutes + 1):
-        sieve.sift(empty_batch(), START + 60 * minute, 0.2, NOBODY)
-    assert len(sieve.sift_backlog([run_of_five()])[0]) == left
+        deduplicator.sift(empty_batch(), START + 60 * minute, 0.2, NOBODY)
+    assert len(deduplicator.sift_backlog([run_of_five()])[0]) == left
 
 
 @pytest.mark.parametrize(
@@ -347,20 +349,22 @@ def test_an_unused_receipt_is_forgotten(minutes, left):
 )
 def test_which_copies_wait(hurried, through, passed):
     run, uptimes = run_of_five(), np.zeros(0, UPTIME)
-    sieve = sieve_with_receipt(run[:2])
-    assert not len(sieve.sift(Batch(run[:2], uptimes), 0.2, 0.2, NOBODY).receptions)
-    assert len(sieve.sift(Batch(run[2:], uptimes), through, 0.2, hurried).receptions) == passed
+    deduplicator = sieve_with_receipt(run[:2])
+    assert not len(deduplicator.sift(Batch(run[:2], uptimes), 0.2, 0.2, NOBODY).receptions)
+    assert (
+        len(deduplicator.sift(Batch(run[2:], uptimes), through, 0.2, hurried).receptions) == passed
+    )
 
 
 def test_a_late_connections_copy_that_the_other_lacks_leaves_time_to_hold_it():
-    run, sieve = np.zeros(3, RECEPTION), Sieve()
+    run, deduplicator = np.zeros(3, RECEPTION), Deduplicator()
     run["body"], run["flags"], run["server_time"], run["lag_s"] = (1, 2, 3), CLOCKED, 100.01, 1.5
     receipts = receipts_for(run, np.ones(1, bool))
     receipts["rank"] = FIRST
-    sieve.hear(receipts)
+    deduplicator.hear(receipts)
     run["body"][1], arrived = 7, 100.01 - TICK_S
     batch, through = empty_batch()._replace(receptions=run[:2]), 100.0
-    while not len(sieve.sift(batch, through, TICK_S, NOBODY).receptions):
+    while not len(deduplicator.sift(batch, through, TICK_S, NOBODY).receptions):
         batch, through = empty_batch(), through + TICK_S
     assert through - arrived < 0.85
 
@@ -413,7 +417,7 @@ def test_receipts_pass_between_this_release_and_one_that_gives_them_no_time(monk
         return delivery
 
     monkeypatch.setattr(Courier, "_listen", listen_as_before)
-    monkeypatch.setattr("skywatch.live.ingest.courier.unpack", unpack_as_before)
+    monkeypatch.setattr("skywatch.live.ingest.peers.courier.unpack", unpack_as_before)
 
     async def scenario(world):
         crowd = Crowd(world, 20, TICK_S)

@@ -11,8 +11,8 @@ import pytest
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import RECEPTION, empty_batch
 from skywatch.formats.receptions import Header, decode_batch, encode_entry, numbered
-from skywatch.live.ingest import slices
-from skywatch.live.ingest.slices import SliceServer, follow_slices
+from skywatch.live.ingest.for_scorers import slices
+from skywatch.live.ingest.for_scorers.slices import SliceServer, follow_slices
 from tests.storage.log.fake import simulate
 
 SHARDS, ENTRIES = 5, 100

@@ -21,7 +21,7 @@ from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.receptions import Header, encode_entry, first_id_of, numbered
 from skywatch.formats.tick import decode_tick
-from skywatch.live.ingest.slices import SliceServer
+from skywatch.live.ingest.for_scorers.slices import SliceServer
 from skywatch.live.learning import calibrator, learner
 from skywatch.live.scoring import scorer
 from skywatch.storage.log import Fenced

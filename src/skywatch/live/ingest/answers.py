@@ -11,26 +11,26 @@ from msgspec.structs import replace
 from skywatch.base.jit import Array
 from skywatch.cluster.node import Node
 from skywatch.core.intake.quarantine import ADVICE, Reason
-from skywatch.live.ingest.cutter import Cutter
+from skywatch.live.ingest.batching.batcher import Batcher
+from skywatch.live.ingest.connections.sweep import Feeders
 from skywatch.live.ingest.enquiry import ALL, SUBJECT, HubState, NodeState, ReceiverState, telling
-from skywatch.live.ingest.sweep import Feeders
 
 _COUNT_EVERY_S = 10.0
 
 
 class _Rates:
-    def __init__(self, node: Node, cutter: Cutter) -> None:
-        self._node, self._cutter = node, cutter
+    def __init__(self, node: Node, batcher: Batcher) -> None:
+        self._node, self._batcher = node, batcher
         self._counts: deque[tuple[float, Array]] = deque(maxlen=2)
 
     async def keep(self) -> None:
         while True:
-            self._counts.append((self._node.now(), self._cutter.intake.activity()[1].copy()))
+            self._counts.append((self._node.now(), self._batcher.intake.activity()[1].copy()))
             await asyncio.sleep(_COUNT_EVERY_S)
 
     def add_to(self, state: ReceiverState, row: int) -> ReceiverState:
-        feeds, rows = self._cutter.feeds.all_open()
-        connected, counts = self._cutter.intake.activity()
+        feeds, rows = self._batcher.feeds.all_open()
+        connected, counts = self._batcher.intake.activity()
         own = feeds[(rows == row) & (feeds < len(counts))]
         if not len(own) or not self._counts:
             return state
@@ -41,24 +41,24 @@ class _Rates:
         return replace(state, connected=float(connected[own].min()), positions_per_s=rate)
 
 
-async def answer_enquiries(node: Node, feeders: Feeders, cutter: Cutter) -> None:
-    rates = _Rates(node, cutter)
+async def answer_enquiries(node: Node, feeders: Feeders, batcher: Batcher) -> None:
+    rates = _Rates(node, batcher)
     async with node.store.bus.subscribe(f"{SUBJECT}.*") as inbox, asyncio.TaskGroup() as tasks:
         tasks.create_task(rates.keep())
         async for message in inbox:
             asked = message.subject.rpartition(".")[2]
-            receivers = _receivers(node, cutter, None if asked == ALL else int(asked))
+            receivers = _receivers(node, batcher, None if asked == ALL else int(asked))
             if asked != ALL:
                 receivers = {row: rates.add_to(each, row) for row, each in receivers.items()}
-            state = NodeState(node.name, receivers, _hubs(feeders, cutter) if asked == ALL else {})
+            state = NodeState(node.name, receivers, _hubs(feeders, batcher) if asked == ALL else {})
             await node.store.bus.publish(message.reply, msgspec.msgpack.encode(state))
 
 
-def _receivers(node: Node, cutter: Cutter, only: int | None) -> dict[int, ReceiverState]:
-    feeds, rows = cutter.feeds.all_open()
+def _receivers(node: Node, batcher: Batcher, only: int | None) -> dict[int, ReceiverState]:
+    feeds, rows = batcher.feeds.all_open()
     if only is not None:
         feeds, rows = feeds[rows == only], rows[rows == only]
-    reasons, silences_s = cutter.intake.conditions(feeds, node.now())
+    reasons, silences_s = batcher.intake.conditions(feeds, node.now())
     states: dict[int, ReceiverState] = {}
     for row, reason, silent_s in zip(
         rows.tolist(), reasons.tolist(), silences_s.tolist(), strict=True
@@ -69,14 +69,14 @@ def _receivers(node: Node, cutter: Cutter, only: int | None) -> dict[int, Receiv
     return states
 
 
-def _hubs(feeders: Feeders, cutter: Cutter) -> dict[str, HubState]:
+def _hubs(feeders: Feeders, batcher: Batcher) -> dict[str, HubState]:
     """A receiver id is half of a secret UUID, so only half of it is told."""
     return {
         hub.sender: HubState(
             len(hub.feeds),
             {
                 f"{source >> 32:08x}": count
-                for source, count in cutter.strangers[hub.sender].items()
+                for source, count in batcher.strangers[hub.sender].items()
             },
         )
         for hub in feeders

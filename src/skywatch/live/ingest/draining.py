@@ -64,7 +64,7 @@ def replacement(
 
 def require_heard(layout: Layout, status: ClusterStatus, machine: str) -> None:
     """Raises UnsafeError if the machine may hold receptions, and is in no state to record them."""
-    nodes = _doors(layout, status, [machine])
+    nodes = _acceptors(layout, status, [machine])
     is_silent = machine in layout.lost or not nodes or not all(node.facts for node in nodes)
     if layout.takes_feeders(machine) and is_silent:
         raise UnsafeError(
@@ -77,9 +77,9 @@ def _require_another_door(layout: Layout, status: ClusterStatus, machine: str) -
     """Raises UnsafeError if the machine's feeders would be sent away with nowhere to go."""
     others = {each.name for each in changes.staying(layout)} - {machine}
     is_open = machine not in layout.leavers and any(
-        n.facts for n in _doors(layout, status, [machine])
+        n.facts for n in _acceptors(layout, status, [machine])
     )
-    if is_open and not any(node.facts for node in _doors(layout, status, others)):
+    if is_open and not any(node.facts for node in _acceptors(layout, status, others)):
         raise UnsafeError(
             f"{machine} is the only machine that takes feeders now. First start, replace or "
             "remove the others that should: see `skywatch status`"
@@ -98,6 +98,8 @@ def _silent_machines(layout: Layout, status: ClusterStatus) -> list[str]:
     return unheard_machines(layout, status)
 
 
-def _doors(layout: Layout, status: ClusterStatus, machines: Collection[str]) -> list[NodeStatus]:
+def _acceptors(
+    layout: Layout, status: ClusterStatus, machines: Collection[str]
+) -> list[NodeStatus]:
     specs = {(n.name, n.machine) for n in layout.with_role(Role.INGEST) if n.ports}
     return [n for n in status.nodes if n.machine in machines and (n.name, n.machine) in specs]

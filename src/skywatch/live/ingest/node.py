@@ -31,23 +31,24 @@ from skywatch.formats.receptions import (
     first_id_of,
     numbered,
 )
-from skywatch.live.ingest import peers
 from skywatch.live.ingest.answers import answer_enquiries
-from skywatch.live.ingest.awaited import Awaited
-from skywatch.live.ingest.connections import Connection, Sweep
-from skywatch.live.ingest.courier import Courier
-from skywatch.live.ingest.cutter import Cutter
-from skywatch.live.ingest.gossip import Gossip
-from skywatch.live.ingest.headroom import Headroom, subscribe_to_headway
-from skywatch.live.ingest.holding import Holding
+from skywatch.live.ingest.batching.batcher import Batcher
+from skywatch.live.ingest.batching.parser import Parser, Piece
+from skywatch.live.ingest.batching.revocations import Revocations
+from skywatch.live.ingest.connections.connection import Connection, Sweep
+from skywatch.live.ingest.connections.ports import Ports
+from skywatch.live.ingest.connections.sweep import Feeders
+from skywatch.live.ingest.delays.awaited import Awaited
+from skywatch.live.ingest.for_scorers.headroom import Headroom, subscribe_to_headway
+from skywatch.live.ingest.for_scorers.slices import SliceServer
 from skywatch.live.ingest.jobs import Jobs
-from skywatch.live.ingest.overstays import Overstays
-from skywatch.live.ingest.parser import Parser, Piece
-from skywatch.live.ingest.ports import Ports
-from skywatch.live.ingest.receipts import RECEIPT, receipts_for
-from skywatch.live.ingest.recorder import LostError, Outlet, Recorder
-from skywatch.live.ingest.sieve import Sieve
-from skywatch.live.ingest.slices import SliceServer
+from skywatch.live.ingest.peers import reports as peers
+from skywatch.live.ingest.peers.courier import Courier
+from skywatch.live.ingest.peers.gossip import Gossip
+from skywatch.live.ingest.recording.deduplication import Deduplicator
+from skywatch.live.ingest.recording.holding import Holding
+from skywatch.live.ingest.recording.receipts import RECEIPT, receipts_for
+from skywatch.live.ingest.recording.recorder import LostError, Outlet, Recorder
 from skywatch.live.ingest.stance import (
     SLOW_TICKS,
     STALLED_TICKS,
@@ -61,7 +62,6 @@ from skywatch.live.ingest.stance import (
     Stance,
     step,
 )
-from skywatch.live.ingest.sweep import Feeders
 from skywatch.live.ingest.tenure import Tenure
 from skywatch.storage.log import Fenced, Inbox, Writer
 
@@ -85,23 +85,23 @@ FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
 
 
 def warm() -> None:
-    cutter = Cutter(0, lambda _hub, _source: None)
-    batch = cutter.cut(Feeders().sweep(), 1.0)
-    report = Gossip(0, "", Feeders(), cutter).exchange([], 1.0, Health(True, True, True, False, 0))
-    cutter.intake.compare(cutter.feeds.all_open()[0], report.stations, 1.0)
-    cutter.intake.reconnected(0, 1.0)
-    cutter.intake.steady(1.0)
+    batcher = Batcher(0, lambda _hub, _source: None)
+    batch = batcher.cut(Feeders().sweep(), 1.0)
+    report = Gossip(0, "", Feeders(), batcher).exchange([], 1.0, Health(True, True, True, False, 0))
+    batcher.intake.compare(batcher.feeds.all_open()[0], report.stations, 1.0)
+    batcher.intake.reconnected(0, 1.0)
+    batcher.intake.steady(1.0)
     list(Parser().parse_pieces([Piece(0, 1.0, b"")]))
     frames = np.zeros(1, FRAME)
     for feed, time in enumerate((100.0, 200.0)):  # one feed has a layout of its own
         frames["receiver"] = feed
-        cutter.intake.take(frames, time)
-    cutter.intake.recall(0, cutter.intake.floors(np.zeros(1, int))[0])
+        batcher.intake.take(frames, time)
+    batcher.intake.recall(0, batcher.intake.floors(np.zeros(1, int))[0])
     receptions = np.zeros(1, RECEPTION)
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
     receipts_for(receptions, np.zeros(1, bool))
-    (sieve := Sieve()).hear(np.zeros(1, RECEIPT))
-    sieve.sift(batch, 1.0, TICK_S, None)
+    (deduplicator := Deduplicator()).hear(np.zeros(1, RECEIPT))
+    deduplicator.sift(batch, 1.0, TICK_S, None)
 
 
 async def _take_over(node: Node) -> tuple[Writer, Header]:
@@ -124,24 +124,26 @@ class _Ingest:
     def __init__(self, node: Node, writer: Writer, last: Header, headroom: Headroom) -> None:
         self._node, self._writer, self._headroom = node, writer, headroom
         self._feeders = Feeders()
-        self._cutter = Cutter(node.spec.index, node.registry.row_behind)
-        self._gossip = Gossip(node.spec.index, node.domain, self._feeders, self._cutter)
+        self._batcher = Batcher(node.spec.index, node.registry.row_behind)
+        self._gossip = Gossip(node.spec.index, node.domain, self._feeders, self._batcher)
         self._slices = SliceServer(node.store, node.spec.index, node.machine, writer.last)
         outlet = Outlet(self._commit, self._publish_watermark)
         self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
         self._recorder.stands_in = not node.spec.ports
-        self._sieve = self._recorder.sieve
-        self._courier = Courier(node.store.bus, node.spec.index, self._sieve, self._machine_of)
+        self._deduplicator = self._recorder.deduplicator
+        self._courier = Courier(
+            node.store.bus, node.spec.index, self._deduplicator, self._machine_of
+        )
         self._lease, self._tenure = Lease(node, lambda: -math.inf), Tenure(node)
         self._jobs, self._ending = Jobs(self._note_failure), asyncio.Event()
         self._failure: BaseException | None = None
         self._stop_by = math.inf
-        (doubted := self._cutter.doubted).load(node.data_dir)
-        doubted.now = node.now()
-        self._ports = Ports(node, self._feeders, self._learn_who_may_feed, doubted, self._jobs)
-        self._awaited = Awaited(self._feeders, self._cutter, self._sending_ago, node.data_dir)
-        self._overstays = Overstays(node.registry, self._cutter.feeds.hubs, node.data_dir)
-        self._overstays.inherit(self._recorder.oldest, node.now())
+        (unknown := self._batcher.unknown).load(node.data_dir)
+        unknown.now = node.now()
+        self._ports = Ports(node, self._feeders, self._learn_who_may_feed, unknown, self._jobs)
+        self._awaited = Awaited(self._feeders, self._batcher, self._sending_ago, node.data_dir)
+        self._revocations = Revocations(node.registry, self._batcher.feeds.hubs, node.data_dir)
+        self._revocations.inherit(self._recorder.oldest, node.now())
         self._asks_left = _REGISTRY_ASKS  # before it commits what it read with no majority
         self._unacknowledged: set[Connection] = set()
         self._stopping = self._catching_up = False
@@ -161,13 +163,13 @@ class _Ingest:
             for job in (
                 self._courier.run(),
                 self._stand_aside_while_lent(),
-                self._cutter.introductions.exchange(self._node.store.bus),
+                self._batcher.introductions.exchange(self._node.store.bus),
                 self._drain_if_removed(),
                 self._notice_cuts(),
                 self._doubt_registry_while_cut_off(),
                 self._save_for_next_run(),
                 self._forget_settled(),
-                answer_enquiries(self._node, self._feeders, self._cutter),
+                answer_enquiries(self._node, self._feeders, self._batcher),
             ):
                 jobs.start(job)
             self._node.ready(self._problem, self._feeders_problem)
@@ -274,7 +276,7 @@ class _Ingest:
                 await self._publish_watermark(None)
             if self._recorder.is_empty:
                 self._acknowledge()  # those whose last Ack was put off, or had nothing to record
-            self._overstays.forget_before(min(ended, self._recorder.oldest) - LIVE_S)
+            self._revocations.forget_before(min(ended, self._recorder.oldest) - LIVE_S)
             self._note_facts()
             if self._stance.tick % _REPORT_TICKS == 0:
                 await self._report(reports, orders.health)
@@ -289,51 +291,51 @@ class _Ingest:
         ticks = round(self._recorder.every_s / TICK_S)
         if ticks < 2 or (round(through / TICK_S) + 1) % ticks or self._stopping:
             return None
-        return self._cutter.intake.steady(through)
+        return self._batcher.intake.steady(through)
 
     async def _learn_who_may_feed(self) -> bool:
         """It does not wait for long, since feeders must be read with no majority too."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_REGISTRY_WAIT_S):
                 await self._lease.renew()
-            self._cutter.doubted.settle(self._node.registry.sender_of)
+            self._batcher.unknown.settle(self._node.registry.sender_of)
             self._asks_left = 0
             return True
-        self._cutter.doubted.registry_is_current = False
+        self._batcher.unknown.registry_is_current = False
         return False
 
     async def _doubt_registry_while_cut_off(self) -> None:
-        doubted = self._cutter.doubted
+        unknown = self._batcher.unknown
         while True:
             await self._tick()
-            doubted.registry_is_current &= self._node.store.bus.connected
-            if self._node.store.bus.connected and not doubted.registry_is_current:
+            unknown.registry_is_current &= self._node.store.bus.connected
+            if self._node.store.bus.connected and not unknown.registry_is_current:
                 await self._learn_who_may_feed()
 
     async def _save_for_next_run(self) -> None:
         while True:
             await self._tick()
-            await self._cutter.doubted.save(self._node.data_dir)
-            if not self._cutter.doubted.registry_is_current:
-                await self._overstays.save()
+            await self._batcher.unknown.save(self._node.data_dir)
+            if not self._batcher.unknown.registry_is_current:
+                await self._revocations.save()
             if not self._stopping:
                 await self._awaited.spools.save(self._feeders.roll.spooling)
 
     async def _forget_settled(self) -> None:
         """The disk keeps what was doubted until the parcels that it went into are recorded."""
-        doubted, recorder = self._cutter.doubted, self._recorder
+        unknown, recorder = self._batcher.unknown, self._recorder
 
         def is_settled() -> bool:
-            return doubted.registry_is_current and not self._ports.has_doubts
+            return unknown.registry_is_current and not self._ports.has_doubts
 
         while True:
-            files = doubted.files if is_settled() else []
+            files = unknown.files if is_settled() else []
             await self._tick()
             if files and is_settled():
                 parcels = recorder.unrecorded
                 while not parcels.isdisjoint(recorder.unrecorded):
                     await self._tick()
-                await doubted.forget(files)
+                await unknown.forget(files)
 
     def _note_facts(self) -> None:
         self._node.facts["feeders"] = len(self._feeders)
@@ -354,7 +356,7 @@ class _Ingest:
         self._recorder.shards = layout.shards
         self._recorder.every_s = layout.tick_s  # all logs must change together
         self._recorder.pace = self._headroom.pace(layout.shards, through - layout.tick_s)
-        batch = self._cutter.cut(sweep, now)
+        batch = self._batcher.cut(sweep, now)
         records = self._node.store.bus.connected and self._recorder.ticks_behind <= SLOW_TICKS
         (awaited := self._awaited).note_sweep(sweep, batch, records=records)
         self._gossip.note(batch, more_to_come=awaited.on_beast)
@@ -363,9 +365,11 @@ class _Ingest:
         )
         # A relay is acknowledged by this tick's parcels, so its copies must be in them.
         relays = np.array([each.sender for each in sweep.changed if each.relay], np.int64)
-        batch = self._sieve.sift(batch, through, layout.tick_s, None if self._stopping else relays)
+        batch = self._deduplicator.sift(
+            batch, through, layout.tick_s, None if self._stopping else relays
+        )
         parcels = self._recorder.add(batch, through, awaited.on_beast or awaited.in_spools)
-        self._feeders.close(each for each in self._cutter.dropped if not each.closed)
+        self._feeders.close(each for each in self._batcher.dropped if not each.closed)
         for connection in sweep.changed:
             if connection.relay and isinstance(row := connection.sender, int):
                 connection.relay.went_into(self._recorder.with_receiver(parcels, row))
@@ -396,7 +400,7 @@ class _Ingest:
 
     def _obey(self, orders: Orders) -> None:
         feeders, ports, leavers = self._feeders, self._ports, orders.leavers
-        self._recorder.in_order, self._sieve.is_well = orders.in_order, orders.may_lead
+        self._recorder.in_order, self._deduplicator.is_well = orders.in_order, orders.may_lead
         if orders.doors is Doors.NEITHER and ports.are_open:
             self._node.log.error("refusing feeders", reason=self._problem())
             ports.close()
@@ -475,7 +479,7 @@ class _Ingest:
         recorder = self._recorder
         for waited in itertools.count():
             has_tried = waited >= LAST_COMMIT_TICKS or self._committing.done()
-            is_kept = recorder.is_empty and self._cutter.doubted.is_safe
+            is_kept = recorder.is_empty and self._batcher.unknown.is_safe
             if is_kept or (recorder.is_safe and has_tried) or uptime() > self._stop_by:
                 return
             if self._holding.done():
@@ -508,7 +512,7 @@ class _Ingest:
         if not self._node.spec.ports:  # no feeder can be sent to it, however well it keeps up
             return
         self._gossip.peers.domain = self._node.domain
-        self._courier.hear(heard, self._cutter.feeds.all_open()[1])
+        self._courier.hear(heard, self._batcher.feeds.all_open()[1])
         report = self._gossip.exchange(heard, self._node.now(), health)
         self._awaited.spools.hear(
             [report, *(each for each in heard if each.ingest != report.ingest)]
@@ -520,7 +524,7 @@ class _Ingest:
         while self._asks_left and self._recorder.oldest < node.now() - LIVE_S:
             self._asks_left -= 1
             await self._learn_who_may_feed()
-        batch = self._overstays.unjudged(batch)
+        batch = self._revocations.unjudged(batch)
         shards = node.newest_layout.shards
         receptions = numbered(batch.receptions, header.first_id, shards)
         payload = encode_entry(header, batch._replace(receptions=receptions), shards)
@@ -542,20 +546,20 @@ class _Ingest:
     def _note_probations(self) -> None:
         registry = self._node.registry
         waiting = filter(registry.is_on_probation, registry.owners)
-        self._cutter.on_probation = np.array([registry.newest_rows[n] for n in waiting], np.int64)
+        self._batcher.on_probation = np.array([registry.newest_rows[n] for n in waiting], np.int64)
 
     def _close_revoked(self, change: Change) -> None:
         """A row changes only with its UUID. A receiver that has moved takes it to a new row."""
         senders = {*change.receivers, *(hub.id for hub in change.hubs if not hub.uuid_digest)}
         registry = self._node.registry
         if change.receivers or change.hubs:
-            self._cutter.delisted |= self._ports.withdrawals.note_change(uptime())
-            self._overstays.note_change(self._node.now())
+            self._batcher.delisted |= self._ports.withdrawals.note_change(uptime())
+            self._revocations.note_change(self._node.now())
         for hub in (each for each in self._feeders if each.is_hub):
-            self._cutter.delist(hub)
+            self._batcher.delist(hub)
         for each in (each for each in self._feeders if each.sender in senders):
             if each.is_hub or (row := registry.row_of(each.uuid)) is None:
                 self._feeders.revoke(each)
             else:
-                self._cutter.feeds.close(each, each.feeds)
+                self._batcher.feeds.close(each, each.feeds)
                 self._feeders.reassign(each, row)

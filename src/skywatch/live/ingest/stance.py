@@ -14,7 +14,7 @@ on clusters with random faults:
 from enum import Enum, auto
 from typing import Final, NamedTuple
 
-from skywatch.live.ingest.patience import SLOW_SPENDING, patience_after
+from skywatch.live.ingest.for_scorers.patience import SLOW_SPENDING, patience_after
 
 TICK_S: Final = 0.2
 """Every node's entries end at whole multiples of this."""
@@ -127,7 +127,7 @@ def step(stance: Stance, signs: Signs) -> tuple[Stance, Orders]:
     refuses = _refuses(stance, signs)
     if signs.is_slow or (refuses and stance.doors is not Doors.NEITHER):
         stance = stance._replace(was_unfit=stance.tick)
-    stance = stance._replace(doors=Doors.NEITHER if refuses else _doors(stance, signs))
+    stance = stance._replace(doors=Doors.NEITHER if refuses else _acceptors(stance, signs))
     prompt = stance.is_prompt
     is_well = stance.doors is not Doors.NEITHER and prompt and not signs.is_slow
     return stance, Orders(
@@ -184,7 +184,7 @@ def _refuses(stance: Stance, signs: Signs) -> bool:
     )
 
 
-def _doors(stance: Stance, signs: Signs) -> Doors:
+def _acceptors(stance: Stance, signs: Signs) -> Doors:
     """A port that has closed stays so until the node has kept up for a while, or is needed."""
     may_open = stance.is_prompt or signs.most_steady_ticks < 0
     if signs.is_stopping or (stance.doors is Doors.NEITHER and not may_open):

@@ -20,7 +20,7 @@ from skywatch.core.coverage import roll
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.formats.coverage import SUBJECT, encode_coverage
-from skywatch.live.ingest import peers
+from skywatch.live.ingest.peers import reports as peers
 from skywatch.storage.log import Ledger
 
 _FORMAT = "roll/1"

@@ -9,7 +9,11 @@ from skywatch.cluster.logs import Shard
 from skywatch.core.intake.records import BACKLOG
 from skywatch.formats.receptions import decode_batch, decode_header
 from skywatch.formats.tick import Consumed, Progress
-from skywatch.live.ingest.slices import decode_watermark, follow_slices, subscribe_to_watermarks
+from skywatch.live.ingest.for_scorers.slices import (
+    decode_watermark,
+    follow_slices,
+    subscribe_to_watermarks,
+)
 from skywatch.live.scoring.pacer import BEHIND_S, Pacer, Slice, TickInput
 from skywatch.storage.log import Store
 

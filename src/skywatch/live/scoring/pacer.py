@@ -20,7 +20,7 @@ from typing import Final, NamedTuple
 
 from skywatch.core.intake.records import TICK_S, Batch
 from skywatch.formats.tick import Consumed
-from skywatch.live.ingest.patience import MOST_PATIENCE_S, SLOW_SPENDING, patience_after
+from skywatch.live.ingest.for_scorers.patience import MOST_PATIENCE_S, SLOW_SPENDING, patience_after
 
 GRACE_S: Final = 0.3
 LONG_GRACE_S: Final = 1.5

@@ -25,7 +25,7 @@ from skywatch.formats.planes import from_planes, to_planes
 from skywatch.history.models import changes
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.routing import Routing
-from skywatch.live.ingest.headroom import Headway
+from skywatch.live.ingest.for_scorers.headroom import Headway
 from skywatch.live.scoring import checkpoints, desk, handover, recovery, succession
 from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.salvage import Salvage

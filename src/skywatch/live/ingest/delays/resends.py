@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Final
 
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.live.ingest.connections import DEAD_S, PROBE_S, Connection
+from skywatch.live.ingest.connections.connection import DEAD_S, PROBE_S, Connection
 
 AFTER_CUT_S: Final = 120.0
 """The longest wait, which is TCP's longest interval."""

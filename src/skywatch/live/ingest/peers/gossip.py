@@ -8,11 +8,11 @@ from prometheus_client import Counter
 from skywatch.base.jit import Array
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, Batch
-from skywatch.live.ingest.connections import PROBE_S, Connection
-from skywatch.live.ingest.cutter import Cutter
-from skywatch.live.ingest.peers import Peers, Report, as_bits
+from skywatch.live.ingest.batching.batcher import Batcher
+from skywatch.live.ingest.connections.connection import PROBE_S, Connection
+from skywatch.live.ingest.connections.sweep import Feeders
+from skywatch.live.ingest.peers.reports import Peers, Report, as_bits
 from skywatch.live.ingest.stance import Health
-from skywatch.live.ingest.sweep import Feeders
 
 _ALL_CALL = 11  # its downlink format
 _MOST_DESCRIBED = 500  # in one report. More take turns.
@@ -22,10 +22,10 @@ SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to another 
 
 
 class Gossip:
-    def __init__(self, ingest: int, domain: str, feeders: Feeders, cutter: Cutter) -> None:
+    def __init__(self, ingest: int, domain: str, feeders: Feeders, batcher: Batcher) -> None:
         self.peers = Peers(ingest, domain)
         self._ingest = ingest
-        self._feeders, self._cutter = feeders, cutter
+        self._feeders, self._batcher = feeders, batcher
         self._count = 0
         self._ignoring: dict[Connection, int] = {}  # for how many reports
         self._hearing: Array = np.zeros(0, np.int64)
@@ -44,10 +44,10 @@ class Gossip:
         self.peers.hear(heard, now)
         if health.is_well:
             self.peers.said_well_at = now
-        feeds, receivers = self._cutter.feeds.all_open()
+        feeds, receivers = self._batcher.feeds.all_open()
         for report in heard:
             self._compare(report, feeds, receivers, now)
-            self._cutter.quarantines.hear(report.quarantines, now)
+            self._batcher.quarantines.hear(report.quarantines, now)
         roll, sending = self._feeders.roll, self._sending(now)
         stalled = self._stalled(sending, now)
         sound = [pair for pair in roll.staying if pair[1] not in stalled]
@@ -58,7 +58,7 @@ class Gossip:
         roll, is_calm = self._feeders.roll, health.prompt and not self._more_to_come
         self._reset_deaf(dict(roll.staying) if is_calm and roll.away else {}, sending, now)
         chosen = self._to_describe(receivers)
-        stations = self._cutter.intake.describe(feeds[chosen], now)
+        stations = self._batcher.intake.describe(feeds[chosen], now)
         feeders = len(roll.staying) if health.has_room else None
         hearing, self._hearing = as_bits(self._hearing), self._hearing[:0]
         return Report(
@@ -68,7 +68,7 @@ class Gossip:
             as_bits(sending),
             receivers[chosen],
             stations,
-            self._cutter.quarantines.current,
+            self._batcher.quarantines.current,
             as_bits(np.append(sending, roll.receivers)),
             self.peers.domain,
             health.is_well,
@@ -79,8 +79,8 @@ class Gossip:
 
     def sending_at(self, time: float) -> dict[Connection, bool]:
         """The Beast connections that were, and whether each has a receiver that feeds only here."""
-        feeds, receivers = self._cutter.feeds.all_open()
-        live = self._cutter.intake.are_live(feeds, time)
+        feeds, receivers = self._batcher.feeds.all_open()
+        live = self._batcher.intake.are_live(feeds, time)
         sending = set(feeds[live].tolist())
         alone = set(feeds[live & (self.peers.elsewhere(receivers) < 0)].tolist())
         return {
@@ -98,7 +98,7 @@ class Gossip:
     def _live(self, connections: list[Connection], now: float) -> list[Connection]:
         known = [each for each in connections if each.feed >= 0]
         feeds = np.array([each.feed for each in known], np.int64)
-        return [*compress(known, self._cutter.intake.are_live(feeds, now))]
+        return [*compress(known, self._batcher.intake.are_live(feeds, now))]
 
     def _stalled(self, sending: Array, now: float) -> set[Connection]:
         """The plain connections that do not keep up with another of the same receiver, or may not.
@@ -121,11 +121,11 @@ class Gossip:
         }
 
     def _sending(self, now: float) -> Array:
-        feeds = self._cutter.feeds.all_open()[0]
+        feeds = self._batcher.feeds.all_open()[0]
         leaving = [feed for each in self._feeders.leaving for feed in each.feeds.values()]
         staying = feeds[~np.isin(feeds, leaving)]
-        live = staying[self._cutter.intake.are_live(staying, now)]
-        return np.asarray(self._cutter.feeds.table["receiver"][live])
+        live = staying[self._batcher.intake.are_live(staying, now)]
+        return np.asarray(self._batcher.feeds.table["receiver"][live])
 
     def _reset_deaf(self, staying: dict[int, Connection], sending: Array, now: float) -> None:
         """A feeder that never reads moves only when a write fails.
@@ -138,7 +138,7 @@ class Gossip:
             for each in self._feeders.roll.away
             if each.feed >= 0 and each.sender in staying
         }
-        live = self._cutter.intake.are_live(np.array([c.feed for c in away], np.int64), now)
+        live = self._batcher.intake.are_live(np.array([c.feed for c in away], np.int64), now)
         idle = np.array([_idle_together(*pair) for pair in away.items()], bool)
         spare = np.where(np.isin([each.sender for each in away], sending), live, idle)
         self._ignoring = {each: self._ignoring.get(each, 0) + 1 for each in compress(away, spare)}
@@ -148,7 +148,7 @@ class Gossip:
         if len(report.described):
             shared = np.isin(receivers, report.described)
             stations = report.stations[np.searchsorted(report.described, receivers[shared])]
-            self._cutter.intake.compare(feeds[shared], stations, now)
+            self._batcher.intake.compare(feeds[shared], stations, now)
 
     def _to_describe(self, receivers: Array) -> Array:
         """Places in `receivers`, by receiver. One with several feeds here has each in its turn."""

@@ -8,7 +8,7 @@ import random
 from collections.abc import Iterable
 from typing import Final
 
-from skywatch.live.ingest.connections import PROBE_S, Connection
+from skywatch.live.ingest.connections.connection import PROBE_S, Connection
 
 DEAD_AFTER_S: Final = 120.0
 """Feeders that have answered nothing for longer are taken for dead, if any other is heard."""
@@ -18,7 +18,7 @@ _PROBE_S = 1
 _UNHEARD_S = 2 * _PROBE_S + 0.5  # one probe may be lost
 
 
-class Lookouts:
+class PartitionProbe:
     def __init__(self, feeders: Iterable[Connection]) -> None:
         self._feeders = feeders
         self._posted: set[Connection] = set()

@@ -24,8 +24,8 @@ from prometheus_client import Counter, Gauge
 from skywatch.base.jit import Array
 from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
-from skywatch.live.ingest.holding import Holding
-from skywatch.live.ingest.sieve import Sieve
+from skywatch.live.ingest.recording.deduplication import Deduplicator
+from skywatch.live.ingest.recording.holding import Holding
 
 FRESH_S: Final = 2.0
 """A parcel that has waited longer no longer goes first."""
@@ -41,7 +41,7 @@ SIFTED_RECEPTIONS: Final = 400_000
 """More of a backlog, after each entry. It takes about a tenth of a second."""
 HOLD_AFTER_S: Final = 0.3
 URGENT_S: Final = 0.5
-"""What has waited longer in the sieve is held at once, since a crash may cost only a second."""
+"""What has waited longer for a receipt is held at once, since a crash may cost only a second."""
 KEPT_IN_MEMORY: Final = 1_000_000
 """Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
 PARTING_BYTES: Final = 8 << 20
@@ -122,7 +122,7 @@ class Recorder:
         self.is_held_back, self._ticks_held_back = False, 0
         self.stands_in = False  # for a lost machine, whose disk has the parcels that this one lacks
         self.shards = 1
-        self.sieve = Sieve()
+        self.deduplicator = Deduplicator()
         self._sifting_from = math.inf  # the first parcel that the next sifting should shrink
         self.pace = 1.0  # of a backlog, as far as the shards have time for it
         self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
@@ -175,7 +175,7 @@ class Recorder:
         self.through, self._more_to_come = max(through, self.through), more_to_come
         for part, backlog in _parcels_of(batch):
             parcel = self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
-            parcel.urgent, parcel.tick = self.sieve.waited_s > URGENT_S, self._ticks
+            parcel.urgent, parcel.tick = self.deduplicator.waited_s > URGENT_S, self._ticks
             self._next += 1
         self._ticks += 1
         if self._is_stuck or not self.every_s or self._period_of(through) > self._period_of(before):
@@ -377,7 +377,7 @@ class Recorder:
     async def _sift(self) -> None:
         """A run may go on in the next parcels, so what is left is sifted again with those."""
         self._sifting_from = math.inf
-        if self.is_held_back or not self.sieve.has_receipts:
+        if self.is_held_back or not self.deduplicator.has_receipts:
             return
         old = {n: each for n, each in self._waiting.items() if not each.is_fresh(self.through)}
         left = sum(each.count for each in old.values() if each.sifted)
@@ -393,7 +393,7 @@ class Recorder:
         if not batches:
             return
         before = [batch.receptions for batch in batches.values()]
-        after = self.sieve.sift_backlog(before)
+        after = self.deduplicator.sift_backlog(before)
         if 4 * sum(map(len, after)) < 3 * sum(map(len, before)) and len(batches) < len(old):
             self._sifting_from = min((n for n in batches if not old[n].sifted), default=math.inf)
         for (number, batch), receptions in zip(batches.items(), after, strict=True):
@@ -404,7 +404,7 @@ class Recorder:
         that wait, or were dropped."""
         uptimes = batch.uptimes
         newest = np.zeros(int(uptimes["receiver"].max(initial=0)) + 1)
-        newest[uptimes["receiver"]] = self.sieve.dropped_until(uptimes)
+        newest[uptimes["receiver"]] = self.deduplicator.dropped_until(uptimes)
         earliest = uptimes["since"].min(initial=math.inf)
         for parcel in (each for each in waiting if each.time > earliest):
             rows = parcel.receivers[parcel.receivers < len(newest)]

@@ -9,8 +9,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from skywatch.live.ingest.direct import Reads
-from skywatch.live.ingest.relays import Relay
+from skywatch.live.ingest.connections.direct import Reads
+from skywatch.live.ingest.connections.relays import Relay
 
 PROBE_S: Final = 4
 """A quiet feeder's kernel is probed this often. Its answers tell an idle path from a cut one."""
@@ -34,7 +34,7 @@ class Connection:
     waited_s: float = 0.0  # from when the kernel took it until that was read
     source: int = 0  # the receiver id that a hub last gave
     behind: dict[int, int] = field(default_factory=dict)  # a hub's receivers so far, by that id
-    feeds: dict[int, int] = field(default_factory=dict)  # by receiver; see feeds.py
+    feeds: dict[int, int] = field(default_factory=dict)  # by receiver; see batching/feeds.py
     feed: int = -1  # the one of those that is the sender's own
     spent: float = 0.0  # its token bucket of bytes, as the sweep at which that was or will be empty
     owed: int = 0  # a hub's bytes of the last cut that have yet to be charged to that

@@ -24,7 +24,7 @@ from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
 from skywatch.core.intake.records import RECEPTION, Batch
 from skywatch.formats.receptions import Header, decode_batch, encode_entry
-from skywatch.live.ingest.reserve import RESERVE_BYTES, Reserve
+from skywatch.live.ingest.recording.reserve import RESERVE_BYTES, Reserve
 
 FORMAT: Final = "held/2"
 LASTING_S: Final = 30.0

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.quarantine import QUARANTINE_S, Reason
-from skywatch.live.ingest.feeds import Feeds
+from skywatch.live.ingest.batching.feeds import Feeds
 
 
 class Quarantine(NamedTuple):

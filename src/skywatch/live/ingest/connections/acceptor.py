@@ -16,8 +16,13 @@ from typing import Final
 from prometheus_client import Counter
 from structlog.typing import FilteringBoundLogger
 
-from skywatch.live.ingest.connections import Connection
-from skywatch.live.ingest.greeting import Greeter, RefusedError, split_proxy_header, why_unnamed
+from skywatch.live.ingest.connections.connection import Connection
+from skywatch.live.ingest.connections.greeting import (
+    Greeter,
+    RefusedError,
+    split_proxy_header,
+    why_unnamed,
+)
 
 HANDSHAKE_S: Final = 10.0
 HANDSHAKE_BYTES: Final = 4096
@@ -46,7 +51,7 @@ _DROP_SYN = (  # in classic BPF: load the TCP flags, and drop the packet if SYN 
 REFUSED = Counter("skywatch_feeders_refused", "Feeders' connections refused", ["reason"])
 
 
-class Door:
+class Acceptor:
     def __init__(
         self,
         greeter: Greeter,

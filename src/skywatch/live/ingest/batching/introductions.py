@@ -10,7 +10,7 @@ from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.core.intake.floors import FLOOR
 from skywatch.core.intake.intake import Intake
-from skywatch.live.ingest.feeds import Feeds
+from skywatch.live.ingest.batching.feeds import Feeds
 from skywatch.storage.log import Bus
 
 GROUPS: Final = 15

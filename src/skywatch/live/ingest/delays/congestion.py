@@ -14,7 +14,7 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED
-from skywatch.live.ingest.connections import DEAD_S, Connection, Sweep
+from skywatch.live.ingest.connections.connection import DEAD_S, Connection, Sweep
 
 _LATE = CLOCKED | BACKLOG
 _FEWEST, _SHARE = 3, 0.25  # of the receivers just heard. TCP shares a narrow link very unevenly.

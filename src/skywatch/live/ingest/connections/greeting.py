@@ -10,10 +10,10 @@ from typing import Final, TypeAlias
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.registry import Registry, uuid_digest
 from skywatch.core.intake.beast import find_uuid
-from skywatch.live.ingest.connections import Connection, age_of
-from skywatch.live.ingest.doubted import Doubted
-from skywatch.live.ingest.relays import Relay
-from skywatch.live.ingest.withdrawals import Withdrawals
+from skywatch.live.ingest.connections.connection import Connection, age_of
+from skywatch.live.ingest.connections.relays import Relay
+from skywatch.live.ingest.connections.unknown_feeders import UnknownFeeders
+from skywatch.live.ingest.connections.withdrawals import Withdrawals
 from skywatch_feed.wire import Hello, Welcome, encode, split
 
 UNKNOWN_UUID: Final = "unknown or revoked UUID"
@@ -35,18 +35,18 @@ class BeastGreeter:
     """A refusal loses what the feeder has sent, so it needs proof that the registry is current."""
 
     def __init__(
-        self, registry: Registry, catch_up: Callable[[], Awaitable[bool]], doubted: Doubted
+        self, registry: Registry, catch_up: Callable[[], Awaitable[bool]], unknown: UnknownFeeders
     ) -> None:
         """`catch_up` waits a moment for that proof, and says whether it came."""
         self.withdrawals = Withdrawals(registry)
         self.doubts = 0  # connections that wait for a majority to say whose they are
-        self._registry, self._catch_up, self._doubted = registry, catch_up, doubted
+        self._registry, self._catch_up, self._unknown = registry, catch_up, unknown
 
     async def __call__(self, link: socket.socket, data: bytes) -> Connection | None:
         if not (named := find_uuid(data)):
             return None
         (uuid, rest), opened, is_stale = named, uptime() - age_of(link), False
-        pieces = [(self._doubted.now, rest)]
+        pieces = [(self._unknown.now, rest)]
         if self._registry.sender_of(digest := uuid_digest(uuid)) is None:
             is_stale = not await self._catch_up() and self._may_wait(digest)
         if is_stale:
@@ -60,7 +60,7 @@ class BeastGreeter:
         connection.revoked = revoked
         if is_stale:
             connection.early, connection.unread = pieces, b""
-            connection.is_stale = connection.is_hub or self._doubted.has_overflowed
+            connection.is_stale = connection.is_hub or self._unknown.has_overflowed
         return connection
 
     def _may_wait(self, digest: bytes) -> bool:
@@ -73,16 +73,16 @@ class BeastGreeter:
 
         def read() -> None:
             with contextlib.suppress(OSError):
-                if self._doubted.room > 0 and (data := link.recv(_READ_BYTES)):
-                    pieces.append((self._doubted.now, data))
-                    self._doubted.copy(digest, link, *pieces[-1])
+                if self._unknown.room > 0 and (data := link.recv(_READ_BYTES)):
+                    pieces.append((self._unknown.now, data))
+                    self._unknown.copy(digest, link, *pieces[-1])
 
         async def keep_reading() -> None:
             while True:
                 read()
                 await asyncio.sleep(_READ_S)
 
-        self._doubted.copy(digest, link, *pieces[0])
+        self._unknown.copy(digest, link, *pieces[0])
         self.doubts += 1
         reading = asyncio.create_task(keep_reading())
         try:

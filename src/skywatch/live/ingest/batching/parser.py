@@ -9,8 +9,8 @@ import numpy as np
 from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.beast import SHORTEST_FRAME_BYTES, parse_into
 from skywatch.core.intake.records import FRAME
-from skywatch.live.ingest.connections import Connection
-from skywatch.live.ingest.direct import Reads
+from skywatch.live.ingest.connections.connection import Connection
+from skywatch.live.ingest.connections.direct import Reads
 
 _INTEGERS = ("start", "length", "feed", "source", "used", "first_frame", "end_frame")
 _CHUNK = np.dtype([("time", "f8"), *((name, "i8") for name in _INTEGERS)], align=True)

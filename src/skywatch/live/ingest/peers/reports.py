@@ -15,8 +15,8 @@ from msgspec.structs import replace
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
-from skywatch.live.ingest.pairs import Pairs
-from skywatch.live.ingest.quarantines import Quarantine
+from skywatch.live.ingest.batching.quarantines import Quarantine
+from skywatch.live.ingest.peers.pairs import Pairs
 
 SUBJECT: Final = "ingest.reports.2"
 SPARE_FEEDERS: Final = 5

@@ -15,7 +15,7 @@ from prometheus_client import Counter
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.records import join
 from skywatch.core.intake.records import BACKLOG, RECEPTION, Batch
-from skywatch.live.ingest.receipts import (
+from skywatch.live.ingest.recording.receipts import (
     KEPT_MINUTES,
     SECOND,
     UNWELL,
@@ -47,7 +47,7 @@ _RECEIVER = np.dtype(
 _UNKNOWN = np.array([(0, -np.inf, -np.inf, False)], _RECEIVER)
 
 
-class Sieve:
+class Deduplicator:
     def __init__(self) -> None:
         self.is_well = False  # shards take this node's entries promptly
         self.waited_s = 0.0  # the longest, of the copies that the last `sift` passed on

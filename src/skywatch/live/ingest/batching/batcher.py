@@ -19,14 +19,14 @@ from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, GPS_CLOCK, Batch
 from skywatch.core.intake.spans import STEPS_PER_S
 from skywatch.core.intake.stamps import stamp
-from skywatch.live.ingest.connections import Connection, Sweep
-from skywatch.live.ingest.doubted import Doubted
-from skywatch.live.ingest.feeds import Feeds
-from skywatch.live.ingest.introductions import Introductions
-from skywatch.live.ingest.parser import Parser, Piece
-from skywatch.live.ingest.quarantines import Quarantines
-from skywatch.live.ingest.siblings import Siblings
-from skywatch.live.ingest.spool_limits import SpoolLimits
+from skywatch.live.ingest.batching.feeds import Feeds
+from skywatch.live.ingest.batching.introductions import Introductions
+from skywatch.live.ingest.batching.parser import Parser, Piece
+from skywatch.live.ingest.batching.quarantines import Quarantines
+from skywatch.live.ingest.batching.siblings import Siblings
+from skywatch.live.ingest.batching.spool_limits import SpoolLimits
+from skywatch.live.ingest.connections.connection import Connection, Sweep
+from skywatch.live.ingest.connections.unknown_feeders import UnknownFeeders
 from skywatch_feed.decoder import whole_frames
 
 MOST_STRANGERS: Final = 10_000
@@ -46,14 +46,14 @@ _IS_CLOSED = operator.attrgetter("closed")
 _FEED = operator.attrgetter("feed")
 
 
-class Cutter:
+class Batcher:
     def __init__(self, ingest: int, row_behind: Callable[[str, int], int | None]) -> None:
         """`row_behind` gives the receiver that a hub means by a receiver id."""
         self.intake, self.feeds = Intake(), Feeds(ingest)
         self.strangers: defaultdict[str, Counter[int]] = defaultdict(Counter)  # frames, by hub
         self.dropped: list[Connection] = []  # the last cut's that broke their protocol or a limit
         self.frames_by_feed: Array = np.zeros(0, np.int64)  # how many the last cut had, of any kind
-        self.doubted = Doubted()
+        self.unknown = UnknownFeeders()
         self.quarantines = Quarantines(self.intake, self.feeds)
         self.introductions = Introductions(self.intake, self.feeds)
         self._unsure: list[int] = []  # the last cut's feeds whose frames' ages are in doubt
@@ -77,13 +77,13 @@ class Cutter:
             self._frozen, self._thawed, self._calm_sweeps = self._time, now, 0
         self._time = max(math.ceil(now * _STAMPS_PER_S) / _STAMPS_PER_S, self._time)
         self.dropped, self._unsure, self._parted = [], [], []
-        self.doubted.now = self._time
+        self.unknown.now = self._time
         # Those that have closed go first, so that the feeds which they leave go to open ones.
-        changed = sorted(sweep.changed + self.doubted.release_named(), key=_IS_CLOSED, reverse=True)
+        changed = sorted(sweep.changed + self.unknown.release_named(), key=_IS_CLOSED, reverse=True)
         pieces = [piece for each in changed for piece in self._pieces_of(each)]
         frames = self._parse_pieces(pieces)
         changed += self._parted
-        if released := self.doubted.release():
+        if released := self.unknown.release():
             frames = join([*(self._listed(*each) for each in released.items()), frames])
             changed += released
         for stale in (each for each in changed if each.is_stale):
@@ -230,7 +230,7 @@ class Cutter:
                 strangers[source] += int(counts[index])
         UNKNOWN.labels(name).inc(int(counts[(feeds < 0) & (sources != 0)].sum()))
         frames["receiver"] = feeds[each]
-        self.doubted.keep(hub, frames)
+        self.unknown.keep(hub, frames)
 
     def _listed(self, hub: Connection, frames: Array) -> Array:
         """Those of the frames that passed for strangers' whose receivers have proved listed."""

@@ -12,8 +12,8 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.core.intake import stamps
-from skywatch.live.ingest.connections import Connection
-from skywatch.live.ingest.sweep import CONNECTIONS_PER_SENDER
+from skywatch.live.ingest.connections.connection import Connection
+from skywatch.live.ingest.connections.sweep import CONNECTIONS_PER_SENDER
 
 _FEED = np.dtype(
     [("receiver", "i4"), ("connection", "u2"), ("open", "?"), ("stamp", "u4"), ("opened", "f8")],

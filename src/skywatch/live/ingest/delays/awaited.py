@@ -9,21 +9,21 @@ from pathlib import Path
 
 from skywatch.cluster.clock import uptime
 from skywatch.core.intake.records import Batch
-from skywatch.live.ingest.congestion import Congestion
-from skywatch.live.ingest.connections import Connection, Sweep
-from skywatch.live.ingest.cutter import Cutter
-from skywatch.live.ingest.flows import Flows
-from skywatch.live.ingest.lookouts import Lookouts
-from skywatch.live.ingest.resends import Resends
-from skywatch.live.ingest.spools import Spools
-from skywatch.live.ingest.sweep import Feeders
+from skywatch.live.ingest.batching.batcher import Batcher
+from skywatch.live.ingest.connections.connection import Connection, Sweep
+from skywatch.live.ingest.connections.sweep import Feeders
+from skywatch.live.ingest.delays.congestion import Congestion
+from skywatch.live.ingest.delays.flows import Flows
+from skywatch.live.ingest.delays.partition_probe import PartitionProbe
+from skywatch.live.ingest.delays.resends import Resends
+from skywatch.live.ingest.delays.spools import Spools
 
 
 class Awaited:
     def __init__(
         self,
         feeders: Feeders,
-        cutter: Cutter,
+        batcher: Batcher,
         sending: Callable[[float], dict[Connection, bool]],
         folder: Path,
     ) -> None:
@@ -31,22 +31,26 @@ class Awaited:
         self.on_beast = False  # so a silent Beast connection may hold frames
         self.in_spools = False
         self.spools = Spools(folder, uptime())
-        self._cutter, self._lookouts, self._resends = cutter, Lookouts(feeders), Resends(sending)
+        self._batcher, self._probe, self._resends = (
+            batcher,
+            PartitionProbe(feeders),
+            Resends(sending),
+        )
         self._congestion, self._flows = Congestion(), Flows()
 
     def note_silences(self, cluster_time: float, *, connected: bool) -> None:
         """Call it each tick, before the sockets are read. `connected` is to a majority."""
         self._resends.note_clock(uptime(), cluster_time)
-        cut_s = self._lookouts.cut_for_s()
+        cut_s = self._probe.cut_for_s()
         self.on_beast = self._resends.are_awaited(uptime(), connected=connected, cut_s=cut_s)
 
     def note_sweep(self, sweep: Sweep, batch: Batch, *, records: bool) -> None:
         """Call it once that is cut into the batch. `records` is whether the log keeps up."""
-        now, cutter = uptime(), self._cutter
-        thinned = cutter.feeds.receivers[self._flows.collapsed(cutter.frames_by_feed, now)]
+        now, batcher = uptime(), self._batcher
+        thinned = batcher.feeds.receivers[self._flows.collapsed(batcher.frames_by_feed, now)]
         self._congestion.note(batch.receptions, now, sweep, thinned)
         self._resends.note_congestion(now, self._congestion.lasted_s)
-        self.on_beast |= self._congestion.lasted_s > 0 or cutter.is_thawing
+        self.on_beast |= self._congestion.lasted_s > 0 or batcher.is_thawing
         closed = (int(each.sender) for each in sweep.changed if each.relay and each.closed)
-        records &= not cutter.is_thawing
+        records &= not batcher.is_thawing
         self.in_spools = self.spools.are_awaited(closed, now, records=records)

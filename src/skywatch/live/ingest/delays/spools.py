@@ -15,7 +15,7 @@ import numpy as np
 from skywatch.base.errors import FormatError
 from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
-from skywatch.live.ingest.peers import Report
+from skywatch.live.ingest.peers.reports import Report
 
 REDIAL_S: Final = 15.0
 """From when this node can record again. One may have been switched off, and nothing may be

@@ -22,7 +22,7 @@ from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
 from skywatch.base.records import join
 from skywatch.core.intake.records import FRAME
-from skywatch.live.ingest.connections import Connection
+from skywatch.live.ingest.connections.connection import Connection
 
 MOST_BYTES: Final = 64 << 20
 
@@ -35,7 +35,7 @@ class _Kept(NamedTuple):
     streams: list[tuple[bytes, int, float, bytes]]  # a UUID's digest, its socket, when, and what
 
 
-class Doubted:
+class UnknownFeeders:
     def __init__(self) -> None:
         self.registry_is_current = True
         self.room, self.has_overflowed = MOST_BYTES, False

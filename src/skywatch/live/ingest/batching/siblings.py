@@ -15,7 +15,7 @@ from skywatch.core.intake.floods import IN_VIEW_S, LONG_STEP_S, NEW_ADDRESSES_PE
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.quarantine import QUARANTINE_S, Reason
 from skywatch.core.intake.records import EXCESS
-from skywatch.live.ingest.feeds import Feeds
+from skywatch.live.ingest.batching.feeds import Feeds
 
 _WATCHED_FROM: Final = SAVED / 4
 

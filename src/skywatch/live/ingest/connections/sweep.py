@@ -17,8 +17,8 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from skywatch.base.jit import Array
-from skywatch.live.ingest.connections import Connection, Sweep
-from skywatch.live.ingest.direct import DirectReader
+from skywatch.live.ingest.connections.connection import Connection, Sweep
+from skywatch.live.ingest.connections.direct import DirectReader
 
 EARNED_BYTES: Final = 64 * 1024
 """Each connection has a token bucket, which gains this in each sweep for each receiver on it. That

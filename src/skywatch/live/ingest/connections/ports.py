@@ -8,12 +8,12 @@ from collections.abc import Awaitable, Callable
 from skywatch.cluster.config import Port
 from skywatch.cluster.node import Node
 from skywatch.cluster.planning.ports import listener
-from skywatch.live.ingest.connections import PROBE_S, Connection
-from skywatch.live.ingest.door import MOST_HANDSHAKES, Door
-from skywatch.live.ingest.doubted import Doubted
-from skywatch.live.ingest.greeting import BeastGreeter, greet_relay
+from skywatch.live.ingest.connections.acceptor import MOST_HANDSHAKES, Acceptor
+from skywatch.live.ingest.connections.connection import PROBE_S, Connection
+from skywatch.live.ingest.connections.greeting import BeastGreeter, greet_relay
+from skywatch.live.ingest.connections.sweep import Feeders
+from skywatch.live.ingest.connections.unknown_feeders import UnknownFeeders
 from skywatch.live.ingest.jobs import Jobs
-from skywatch.live.ingest.sweep import Feeders
 
 
 class Ports:
@@ -22,19 +22,23 @@ class Ports:
         node: Node,
         feeders: Feeders,
         catch_up: Callable[[], Awaitable[bool]],
-        doubted: Doubted,
+        unknown: UnknownFeeders,
         jobs: Jobs,
     ) -> None:
         self.are_open = False
         self._node, self._feeders, self._jobs = node, feeders, jobs
         self._serving: dict[Port, asyncio.Task[None]] = {}
         name, tls = f"{node.layout.cluster_id}/{node.name}", node.config.public_tls
-        beast = self._beast = BeastGreeter(node.registry, catch_up, doubted)
+        beast = self._beast = BeastGreeter(node.registry, catch_up, unknown)
         self.withdrawals = beast.withdrawals
         relay = functools.partial(greet_relay, node.registry, name)
-        self._doors: dict[Port, Door] = {
-            "feed": Door(beast, self._admit, node.log, proxy_protocol=node.config.proxy_protocol),
-            "relay": Door(relay, self._admit, node.log, tls=tls.server_context if tls else None),
+        self._acceptors: dict[Port, Acceptor] = {
+            "feed": Acceptor(
+                beast, self._admit, node.log, proxy_protocol=node.config.proxy_protocol
+            ),
+            "relay": Acceptor(
+                relay, self._admit, node.log, tls=tls.server_context if tls else None
+            ),
         }
 
     @property
@@ -45,7 +49,7 @@ class Ports:
     @property
     def may_admit(self) -> bool:
         """Whether a Beast connection may yet be handed over, without waiting for a majority."""
-        return not self.are_shut or self._doors["feed"].greeting > self._beast.doubts
+        return not self.are_shut or self._acceptors["feed"].greeting > self._beast.doubts
 
     @property
     def has_doubts(self) -> bool:
@@ -70,7 +74,7 @@ class Ports:
             self._serve("relay")
 
     def _serve(self, port: Port) -> None:
-        self._serving[port] = self._jobs.start(self._doors[port].serve(self._listen(port)))
+        self._serving[port] = self._jobs.start(self._acceptors[port].serve(self._listen(port)))
 
     def _is_served(self, port: Port) -> bool:
         return port in self._serving and not self._serving[port].cancelling()

@@ -14,7 +14,7 @@ from skywatch.base.packing import pack, unpack
 from skywatch.base.private import write_private
 from skywatch.cluster.registry import Registry, Revocation
 from skywatch.core.intake.records import EXCESS, Batch
-from skywatch.live.ingest.feeds import HubsByFeed
+from skywatch.live.ingest.batching.feeds import HubsByFeed
 
 _FORMAT = "hubs-by-feed/1"
 
@@ -27,7 +27,7 @@ class _Overstay(NamedTuple):
     revocation: Revocation  # which may yet prove to have ended sooner
 
 
-class Overstays:
+class Revocations:
     def __init__(self, registry: Registry, hubs: HubsByFeed, folder: Path) -> None:
         self._registry, self._known = registry, len(registry.revocations)
         self._hubs, self._saved, self._file = hubs, {**hubs}, folder / "hubs"

@@ -1,0 +1,1 @@
+"""Turning what a sweep has read into a batch of receptions."""

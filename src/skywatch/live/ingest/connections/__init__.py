@@ -1,0 +1,1 @@
+"""Accepting feeders' connections, and reading their sockets."""

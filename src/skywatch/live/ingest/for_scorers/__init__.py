@@ -1,0 +1,1 @@
+"""What an ingest node and the scorers agree on."""

@@ -1,0 +1,1 @@
+"""What ingest nodes tell one another."""
