@@ -11,8 +11,7 @@ import sys
 import numpy as np
 
 from skywatch.core.engine.outcome import FIXED, LOST, NO_FIX, VERDICT, Outcome
-from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.jamming import JamWatch
+from skywatch.offline.dispatching import Dispatching
 
 SKIES = {"thin": (300, 30.0), "busy": (1500, 20.0), "hub": (900, 4.0)}
 """How many aircraft, over how many degrees."""
@@ -20,7 +19,7 @@ FLIGHT_S = 1800
 
 
 def false_events(count: int, degrees: float, flight_hours: float, seed: int) -> int:
-    rng, state, watch, names = np.random.default_rng(seed), Dispatcher(), JamWatch(), set[str]()
+    rng, dispatching = np.random.default_rng(seed), Dispatching(locates=False)
     rows, until = np.zeros(count, NO_FIX), np.zeros(count)
     rows["aircraft"], rows["witnesses"] = np.arange(count), 4
     rows["corroborated"] = rows["lost_there"] = True
@@ -40,10 +39,8 @@ def false_events(count: int, degrees: float, flight_hours: float, seed: int) -> 
         fixed = np.zeros(len(placed), FIXED)
         fixed["aircraft"], fixed["lat"], fixed["lon"] = placed, lat[placed], lon[placed]
         listed = rows[(until >= now - 1) & (rows["since"] <= now - 3)]
-        watch.take(Outcome(now, "", *nothing, [], listed, fixed), None)
-        names.update(jam.area_event for jam in watch.look(state, now, now)[0])
-        state.review(now)
-    return len(names)
+        dispatching.take(Outcome(now, "", *nothing, [], listed, fixed))
+    return len({each.event.area_event for each in dispatching.finish()})
 
 
 if __name__ == "__main__":

@@ -16,13 +16,11 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
-from skywatch.formats.reports import Account, Footprint
-from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.flights import Flights
-from skywatch.live.delivery.jamming import JamWatch
+from skywatch.formats.reports import Footprint
+from skywatch.formats.spells import whole_spells
+from skywatch.live.delivery.source import locate
 from skywatch.live.delivery.stories import circle, points
-from skywatch.live.gateway.reports.report import make_report
-from skywatch.live.gateway.reports.source import locate
+from skywatch.offline.dispatching import Dispatching
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.earth import apart_m
 from skywatch.testbed.simulator.scenario import SCENARIOS, Jamming, Scenario
@@ -77,29 +75,20 @@ def measure(kind: str, trials: int, seed: int) -> str:
 
 
 def simulated(scenario: Scenario) -> str:
-    simulation, state, watch, flights = Simulation(scenario), Dispatcher(), JamWatch(), Flights()
-    pipeline, accounts = Pipeline(Model.blank(make_sites(*simulation.listed))), list[Account]()
+    simulation, dispatching = Simulation(scenario), Dispatching()
+    pipeline = Pipeline(Model.blank(make_sites(*simulation.listed)))
     for outcome in pipeline.run(second.frames for second in simulation):
-        watch.take(outcome, None)
-        now = outcome.issued
-        flights.take_alerts(state.dispatch(outcome) + watch.look(state, now, now)[1])
-        flights.take(outcome, None)
-        state.review(now)
-        accounts += flights.review(state.areas, watch, now) if now % 1 == 0 else []
-    event = max((each.event for each in state.end_events(now)), key=lambda e: e.aircraft_count or 0)
-    own = [each for each in accounts if state.areas.heir(each.area_event) == event.area_event]
-    footprint = [each.footprint for each in own if each.footprint][-1]
-    whole = Account(event.area_event, [each for one in own for each in one.flights], footprint)
-    for flight in whole.flights:
-        flight.operators = frozenset({"all"})
-    report = make_report(event, whole, "all")
-    source, listed = report["source"], report["flights"]
-    out_km = apart_m(*scenario.centre, source["lat"], source["lon"]) / 1000
+        dispatching.take(outcome)
+    events = [each.event for each in dispatching.finish()]
+    event = max(reversed(events), key=lambda each: each.aircraft_count or 0)
+    spells = [s for s in whole_spells(dispatching.spells) if s.area_event == event.area_event]
+    assert event.source_lat is not None and event.source_lon is not None
+    out_km = apart_m(*scenario.centre, event.source_lat, event.source_lon) / 1000
     before_km = apart_m(*scenario.centre, event.struck_lat, event.struck_lon) / 1000
-    to_the_end = sum(bool(f["last"]) and abs(f["last"]["time"] - f["until"]) < 5 for f in listed)
+    to_the_end = sum(bool(s.last and abs(s.last.time - s.last_seen) < 5) for s in spells)
     return (
-        f"{out_km:.0f} km out, in a radius of {source['radius_km']:.0f}; the middle {before_km:.0f}"
-        f"; {len(listed)} flights of {event.aircraft_count}, {to_the_end} placed to their end"
+        f"{out_km:.0f} km out, in a radius of {event.source_radius_km:.0f}; the middle "
+        f"{before_km:.0f}; {len(spells)} spells, {to_the_end} placed to their end"
     )
 
 

@@ -111,7 +111,7 @@ class Story(Run):
     def _jam(self):
         jammed = self.simulation.attack(JAMMED, no_fix=1)
         self._judged(jammed + 10)
-        self._acknowledge("Jamming and spoofing")
+        self._acknowledge("Spoofing has begun to jam")
         self.name = self.page.url.partition("event=")[2]
         self.page.get_by_label("Note").fill("Crews told.")
         self.page.get_by_role("button", name="Save note").click()
@@ -186,12 +186,8 @@ def utc(time, form):
 
 def test_the_notices_tell_one_attack_with_its_true_times(story):
     told = [(each["kind"], each["state"], each["merged_into"]) for each in story.notices]
-    assert sorted(told[:3]) == [
-        ("jamming", "opened", None),
-        ("spoofing", "ended", story.name),
-        ("spoofing", "opened", None),
-    ]
-    assert [each["seq"] for each in story.notices] == [1, 2, 3, 4]
+    assert told == [("spoofing", "opened", None), ("jamming", "ended", None)]
+    assert [each["seq"] for each in story.notices] == [1, 2]
     last = story.notices[-1]
     assert (last["area_event"], last["ending"], last["unheard"]) == (story.name, "recovered", False)
     assert last["spoofed_from"] == pytest.approx(story.began, abs=5)
@@ -238,7 +234,7 @@ def test_the_streams_are_whole_and_true(story):
 
 def test_the_report_has_every_victim_where_it_was(story):
     report, flights = story.report, story.report["flights"]
-    assert report["event"] | {"seq": 4} == story.notices[-1]
+    assert report["event"] | {"seq": 2} == story.notices[-1]
     assert report["event"].items() <= story.event.items()
     assert aircraft(flights, "no_fix") == story.jammed
     assert aircraft(flights, "spoofed") == aircraft(story.event["incidents"]) == story.spoofed

@@ -255,10 +255,15 @@ def test_jamming_is_announced_in_10_s_and_told_whole_though_the_recording_ends_i
     verdicts, _ = score(world, world)
     assert all(int(frame[8:10], 16) >> 3 not in (0, 19) for frame in verdicts["frame"].to_pylist())
     rows = pq.read_table(world / "area_events.parquet").to_pylist()
-    opened, ended = (row for row in rows if not row["merged_into"])
+    (ended,) = (row for row in rows if not row["merged_into"])
     onset = json.loads((world / "truth" / "run.json").read_text())["trained"]
-    assert (opened["kind"], opened["state"], ended["state"]) == ("jamming", "opened", "ended")
-    assert 0 < opened["issued"] - onset < 10
+    assert (ended["kind"], ended["state"]) == ("jamming", "ended")
+    assert 0 < ended["opened"] - onset < 10 and ended["source_radius_km"] < 500
+    spells = pq.read_table(world / "spells.parquet").to_pylist()
+    own = [each for each in spells if each["area_event"] == ended["area_event"]]
+    assert len({each["aircraft"] for each in own}) == ended["aircraft_count"]
+    assert {each["effect"] for each in own} == {"spoofed", "no_fix"}
+    assert sum(each["until"] is None and each["lat"] is not None for each in own) > 0.8 * len(own)
     assert ended["no_fix_count"] >= 34 and ended["spoofed_count"] >= 17
     assert ended["aircraft_count"] == ended["no_fix_count"] + ended["spoofed_count"] <= 60
     assert ended["spoofed_until"] - ended["spoofed_from"] > 33

@@ -51,10 +51,10 @@ class AreaEvent(msgspec.Struct, frozen=True, kw_only=True):
     state: Literal["opened", "ended"]
     issued: float
     spoofed_from: float
-    spoofed_until: float  # the last time that an alert found one of its aircraft suspect
+    spoofed_until: float  # the last time that it was seen to affect aircraft in its area
     incident_count: int
     aircraft_count: int | None = None  # one that is struck twice has two incidents
-    struck_lat: float  # the middle of where the aircraft were when their incidents opened
+    struck_lat: float  # the middle of where the aircraft were when they were struck
     struck_lon: float
     struck_radius_km: float  # holds 95% of them
     sent_to_lat: float | None = None  # the one place that most of them claim, if there is one
@@ -68,7 +68,7 @@ class AreaEvent(msgspec.Struct, frozen=True, kw_only=True):
     renewed: float | None = None  # when it last changed so much that marks lapse
     unheard: bool = False  # neither the attack nor its end has been heard since `spoofed_until`
     ending: Literal["recovered", "unheard"] | None = None  # None too if it merged
-    renewal: Literal["grew", "moved", "resumed", "spoofs"] | None = None  # how it changed then
+    renewal: Literal["grew", "moved", "resumed", "spoofs", "jams"] | None = None  # and how
     degraded_count: int = 0
     opened: float | None = None  # when its first notice was issued
     source_lat: float | None = None  # a 95% circle round its transmitter
@@ -76,8 +76,30 @@ class AreaEvent(msgspec.Struct, frozen=True, kw_only=True):
     source_radius_km: float | None = None
 
 
+class Extent(msgspec.Struct, frozen=True, array_like=True):
+    """How large an area event was at some time."""
+
+    time: float
+    aircraft: int  # affected at once
+    lat: float
+    lon: float
+    radius_km: float
+
+
+class EventNews(msgspec.Struct, frozen=True, kw_only=True):
+    """An area event as it stands, with all that a new dispatcher needs to carry it on."""
+
+    summary: AreaEvent
+    marked_at: Extent  # as it was when it opened or was last renewed
+    operators: frozenset[str] = frozenset()  # who were sent its aircraft
+    gained: dict[str, list[str]] = {}  # by effect, the aircraft that are new since the last news
+    share: float = 0.5  # of the aircraft in its area, that it strikes
+    unharmed: float = 0.0  # the evidence that it has stopped, in victims that recovered there
+    calm: float | None = None  # since when that has been enough
+
+
 class Jam(msgspec.Struct, frozen=True, kw_only=True):
-    """News of an area event of jamming. It is to its aircraft what alerts are to incidents."""
+    """News of an area event of jamming, as it is saved in editions 1 and 2."""
 
     area_event: str
     issued: float
@@ -125,6 +147,11 @@ def alert_table(deliveries: Iterable[Delivery], *, operators: bool = False) -> p
 def event_table(notices: Iterable[Notice]) -> pa.Table:
     """One row for each opening and each ending of an area event."""
     return _table(AreaEvent, (notice.event for notice in notices if not notice.repeat))
+
+
+def last_known_table(notices: Iterable[Notice]) -> pa.Table:
+    """One row for each area event, as its last notice told it."""
+    return _table(AreaEvent, {each.event.area_event: each.event for each in notices}.values())
 
 
 def _table(kind: type[msgspec.Struct], rows: Iterable[msgspec.Struct]) -> pa.Table:

@@ -8,10 +8,13 @@ import pyarrow as pa
 from msgspec.structs import asdict, replace
 
 from skywatch.formats.alerts import Alert
-from skywatch.formats.reports import Place
+from skywatch.formats.reports import Flight, Place
 
 Effect: TypeAlias = Literal["spoofed", "no_fix", "degraded"]
 
+_FASTEST_KM_S: Final = 0.3
+_PLACES_START_S: Final = 120.0  # a position from later than this does not say where it was struck
+_PLACES_END_S: Final = 5.0
 _COLUMNS: Final = pa.schema(
     [
         *((name, pa.string()) for name in ("aircraft", "callsign", "incident", "area_event")),
@@ -95,17 +98,31 @@ class Spell(msgspec.Struct, array_like=True):
 
     def was_at(self, place: Place) -> None:
         """Take in a true position. One near the start also says where it was struck."""
-        if not self.last or place.time > self.last.time:
+        if not self.last or place.time >= self.last.time:
             self.last = place
-        if (apart_s := abs(place.time - self.since)) <= _PLACES_START_S:
-            radius_km = round((place.radius_km or 0.0) + _FASTEST_KM_S * apart_s, 2)
-            self._began_at(replace(place, time=self.since, radius_km=radius_km))
+        if abs(place.time - self.since) <= _PLACES_START_S:
+            self._began_at(_as_of(place, self.since))
         self.flew_at(place.altitude_ft)
+
+    def ended_at(self, place: Place) -> None:
+        """Take in a true position from soon after the end."""
+        moved = _as_of(place, self.last_seen)
+        if not (last := self.last) or _is_sharper(moved, _as_of(last, self.last_seen)):
+            self.last = replace(moved, altitude_ft=last and last.altitude_ft)
 
     def flew_at(self, altitude_ft: int | None) -> None:
         if altitude_ft is not None:
             lowest, highest = self.levels_ft or (altitude_ft, altitude_ft)
             self.levels_ft = min(lowest, altitude_ft), max(highest, altitude_ft)
+
+    def flight(self) -> Flight:
+        """The spell as a part of a report's flight."""
+        flight = Flight(self.aircraft, self.since, self.last_seen, self.callsign)
+        flight.no_fix, flight.spoofed = self.effect == "no_fix", self.effect == "spoofed"
+        flight.levels_ft, flight.operators = self.levels_ft, self.operators
+        for place in filter(None, (self.struck, self.last)):
+            flight.was_at(place)
+        return flight
 
     def told(self) -> dict[str, Any]:
         """The fields that an operator is shown."""
@@ -119,13 +136,21 @@ class Spell(msgspec.Struct, array_like=True):
         return {name: told[name] for name in _COLUMNS.names}
 
     def _began_at(self, place: Place) -> None:
-        if not self.struck or (place.radius_km or 0.0) < (self.struck.radius_km or 0.0):
+        if not self.struck or _is_sharper(place, self.struck):
             self.struck = place
 
 
-_FASTEST_KM_S: Final = 0.3
-_PLACES_START_S: Final = 120.0
-_PLACES_END_S: Final = 5.0
+def _as_of(place: Place, time: float) -> Place:
+    """The same place at another time, with a radius that allows for the flight between.
+
+    Either time may be a second out.
+    """
+    radius_km = (place.radius_km or 0.0) + _FASTEST_KM_S * (abs(time - place.time) + 1)
+    return replace(place, time=time, radius_km=round(radius_km, 2))
+
+
+def _is_sharper(place: Place, other: Place) -> bool:
+    return (place.radius_km or 0.0) < (other.radius_km or 0.0)
 
 
 def whole_spells(versions: Iterable[Spell]) -> list[Spell]:

@@ -4,14 +4,15 @@ from typing import Any, Final, Generic, TypeVar
 
 import msgspec
 
+from skywatch.base import edition
 from skywatch.base.packing import pack, unpack
-from skywatch.formats.alerts import Delivery, Jam, Notice
+from skywatch.formats.alerts import Delivery, EventNews, Jam, Notice
 from skywatch.formats.coverage import GapNotice
 from skywatch.formats.reports import Account
 from skywatch.formats.spells import Spell
 
-FORMAT: Final = "alerts/3"
-_EARLIER_FORMATS: Final = "alerts/1", "alerts/2"  # the same, without some fields that have defaults
+FORMAT: Final = "alerts/4"
+_EARLIER_FORMATS: Final = "alerts/1", "alerts/2", "alerts/3"  # without some fields with defaults
 _State = TypeVar("_State")
 
 
@@ -41,13 +42,14 @@ class Step(msgspec.Struct, Generic[_State], frozen=True):
     gap_seqs: dict[str, int] = {}  # as `seqs`
     accounts: list[Account] = []
     spells: list[Spell] | None = None  # None if an earlier release wrote the step
+    events: list[EventNews] = []
 
 
 def encode_step(step: Step[Any]) -> bytes:
-    return pack(FORMAT, step)
+    """The last release passes over the fields that it does not know."""
+    return pack(FORMAT if edition.in_force >= 3 else _EARLIER_FORMATS[-1], step)
 
 
 def decode_step(data: bytes, kind: type[Step[Any]] = Step[msgspec.Raw]) -> Step[Any]:
     """The state is left undecoded, unless `kind` gives its type."""
-    earlier = (each for each in _EARLIER_FORMATS if data.startswith(f"{each}\n".encode()))
-    return unpack(next(earlier, FORMAT), data, kind)
+    return unpack(FORMAT, data, kind, _EARLIER_FORMATS)

@@ -1,4 +1,4 @@
-"""Writes a run's verdicts, tracks, alerts and area events. No file appears until it is whole."""
+"""Writes a run's verdicts, tracks, alerts, spells and events. No file appears until it is whole."""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -11,7 +11,8 @@ import pyarrow.parquet as pq
 
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.tables import track_table, verdict_table
-from skywatch.formats.alerts import alert_table, event_table
+from skywatch.formats.alerts import alert_table, last_known_table
+from skywatch.formats.spells import spell_table
 from skywatch.live.delivery.regions import Regions
 from skywatch.offline.dispatching import Dispatching
 from skywatch.offline.files.overlap import ahead
@@ -70,7 +71,8 @@ def write_results(outcomes: Iterable[Outcome], folder: Path, regions: Regions | 
         )
         alerts = alert_table(dispatching.deliveries, operators=regions is not None)
         pq.write_table(alerts, folder / "alerts.parquet")
-        pq.write_table(event_table(notices), folder / "area_events.parquet")
+        pq.write_table(last_known_table(notices), folder / "area_events.parquet")
+        pq.write_table(spell_table(dispatching.spells), folder / "spells.parquet")
         for draft in drafts:
             draft.replace(draft.with_suffix(""))
     finally:

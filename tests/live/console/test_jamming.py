@@ -53,17 +53,19 @@ async def test_jamming_alone_can_be_marked_and_found_again_and_alarms_when_it_sp
     await expect(page.locator("#event")).to_contain_text("Was acknowledged, then began to spoof.")
 
 
-async def test_an_events_note_is_shown_on_the_jam_that_it_merges_into(opened):
+async def test_an_events_note_is_shown_on_the_one_that_it_merges_into(opened):
     rig, page = opened
-    await say(rig, *ring(12, "opened"))
+    began = {"spoofed_from": time.time() - 10}
+    apart = ring(5, "opened", (50, 0.5), at=lambda _: (56, 3)) + ring(3, "opened", (50, 9), 10)
+    await say(rig, *(replace(each, **began) for each in apart))
     await page.goto("/#token=west")
-    await page.locator("article h3 a").click()
+    await page.locator("article", has_text="3 aircraft").locator("h3 a").click()
     await page.get_by_label("Note").fill("tower told")
     await page.get_by_role("button", name="Save note").click()
     await expect(page.locator("#event q")).to_have_text("tower told")
-    jam(rig)
+    await say(rig, *(change(20 + n, "opened", (50, 2.5 + n / 3), at=AIRPORT) for n in range(9)))
     await page.locator("dt:text('Merged into') + dd a").click()
-    await expect(page.locator("#event h2")).to_contain_text("Jamming")
+    await expect(page.locator("#event")).to_contain_text("17 listed here")
     await expect(page.locator("#event q")).to_have_text("tower told")
 
 

@@ -2,41 +2,28 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from skywatch.base.packing import pack, unpack
-from skywatch.core.engine.judging.reasons import EVIDENCE, Reason
-from skywatch.core.engine.outcome import Verdict
+from skywatch.core.engine.outcome import FIXED, Verdict
 from skywatch.formats.alerts import event_table
-from skywatch.formats.steps import Position, Step
-from skywatch.live.delivery.areas import REACH_KM
+from skywatch.formats.steps import Position
+from skywatch.live.delivery.crowds import REACH_KM
 from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.manners import strays
-from skywatch.live.delivery.respites import Respites
+from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.delivery.steps import advance
 from skywatch.live.delivery.stories import length, points
-from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, outcome, verdict
-from tests.live.delivery.test_dispatch import REGIONS
+from tests.live.delivery.desk import REGIONS, Desk
+from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, outcome, verdict, with_fix
 
 AIRPORT = (44.0, 3.0)
 
 
-class Run:
-    """Also rebuilds the dispatcher from what it saves, as a successor would."""
-
-    def __init__(self):
-        self.state, self.rebuilt, self.notices = Dispatcher(), Dispatcher(), []
-        self.respites = Respites()
+class Run(Desk):
+    fixed = np.zeros(0, FIXED)
 
     def at(self, second, *changes, verdicts=(), behind_s=0.0):
         now = BEGAN + second
         told = [replace(each, issued=float(now), time=now - 0.5) for each in changes]
-        decided = outcome(verdicts, told, issued=now)
-        deliveries = self.state.dispatch(decided, REGIONS.route(decided))
-        self.respites.take(decided)
-        notices = self.state.review(now, behind_s, respites=self.respites)
-        step = Step(now, Position(0, []), deliveries, {}, None, notices)
-        advance(self.rebuilt, unpack("test/1", pack("test/1", step), Step))
-        assert self.rebuilt == self.state
-        self.notices += notices
+        decided = replace(outcome(verdicts, told, issued=now), fixed=self.fixed)
+        notices = self.take(decided, behind_s).notices
         return [(each.event.state, each.seqs) for each in notices]
 
     def events(self):
@@ -68,10 +55,9 @@ def test_an_event_that_goes_unheard_carries_on_as_the_same_and_is_given_up_at_la
     run = Run()
     run.at(0, *ring(3, "opened"))
     run.at(5)
-    (event,) = run.state.areas.events.values()
-    assert run.at(91) == [] and event.is_unheard(BEGAN + 91)
+    assert run.at(91) == [] and run.described()[0].unheard
     assert run.at(600, *ring(3, "updated"), *ring(2, "opened", first=10)) == []
-    assert len(set(run.events())) == 1 and not event.is_unheard(BEGAN + 600)
+    assert len(set(run.events())) == 1 and not run.described()[0].unheard
     assert run.at(2399) == [] and run.at(2400) == [("ended", {"west": 2})]
     assert run.notices[-1].event.ending == "unheard"
     run.at(2500, *ring(2, "opened", first=20))
@@ -97,8 +83,9 @@ def test_an_operator_whom_an_event_reaches_later_is_told_then():
 
 def test_neighbours_with_nothing_in_common_do_not_chain():
     run = Run()
+    run.fixed = with_fix(200)
     for n in range(26):
-        here = 50 + n / 30, 5.0
+        here = 49.3 + n * 11 % 26 / 18, 4.3 + n * 7 % 26 / 18
         claim = here + 0.02 * 3 ** (n % 5) * np.array([np.sin(2.4 * n), np.cos(2.4 * n)])
         run.at(20 * n, change(n, "opened", here, at=tuple(claim.tolist())))
     assert set(run.events()) == {None}
@@ -108,7 +95,7 @@ def test_one_offset_makes_an_event_of_aircraft_struck_at_different_times():
     run = Run()
     for n, opened in enumerate(ring(4, "opened", at=lambda p: (p[0] + 0.27, p[1]))):
         run.at(20 * n, opened)
-    event = run.state.areas.describe(*set(run.events()), run.state.incidents(), BEGAN)
+    event = run.state.areas.describe(*set(run.events()), BEGAN)
     assert (event.shift_km, event.shift_bearing, event.sent_to_lat) == (30, 0, None)
 
 
@@ -120,7 +107,7 @@ def test_a_burst_is_one_event_whatever_it_claims_and_takes_in_whom_it_surrounds(
 
 
 @pytest.mark.parametrize("jam", [lambda _: AIRPORT, lambda p: (p[0] + 2, p[1])])
-@pytest.mark.parametrize("claim", [EAST, (50.02, 5.0), (None, None)])
+@pytest.mark.parametrize("claim", [EAST, (50.02, 5.0)])
 def test_a_new_spoof_of_another_kind_is_not_swallowed_by_a_jam(jam, claim):
     run = Run()
     run.at(0, *ring(12, "opened", at=jam))
@@ -133,40 +120,35 @@ def test_an_aircraft_that_is_struck_twice_is_counted_once():
     run.at(0, *ring(5, "opened"))
     run.at(40, *ring(5, "closed")[1:])
     run.at(50, change(2, "opened", WEST, at=AIRPORT, began=BEGAN + 50))
-    event = run.state.areas.describe(*set(run.events()), run.state.incidents(), BEGAN)
+    event = run.state.areas.describe(*set(run.events()), BEGAN)
     assert (event.aircraft_count, event.incident_count) == (5, 6)
 
 
-def test_a_merged_event_keeps_its_counts_and_its_heir_gains_them_all():
-    run, elsewhere = Run(), lambda _: (56.0, 3.0)
-    run.at(0, *ring(5, "opened"))
-    run.at(20, *ring(3, "opened", first=10, at=elsewhere))
-    run.at(26)
-    run.at(30, ring(3, "closed", first=10, at=elsewhere)[0])
-    run.at(50, *ring(3, "updated", first=10)[1:])
-    areas = run.state.areas
-    heir, merged = (areas.describe(name, run.state.incidents(), BEGAN) for name in areas.events)
-    assert merged.merged_into == heir.area_event
-    assert [(each.incident_count, each.aircraft_count) for each in (heir, merged)] == [
-        (8, 8),
-        (3, 3),
-    ]
+def two_that_meet(run, closed=()):
+    """They begin together 640 km apart, and then the sky between them is struck too."""
+    run.at(
+        0, *ring(5, "opened", (50, 1), at=lambda _: (56.0, 3.0)), *ring(3, "opened", (50, 10), 10)
+    )
+    run.at(6)
+    run.at(20, *closed)
+    run.at(30, *(change(20 + n, "opened", (50, 3 + n / 3), at=AIRPORT) for n in range(9)))
+    run.at(31)
 
 
-def test_of_two_announced_events_that_meet_the_smaller_ends_as_merged():
-    run = Run()
-    run.at(0, *ring(3, "opened", (50, 1)), *ring(5, "opened", (50, 11), first=10))
-    run.at(5)
-    run.at(30, change(99, "opened", (50, 6), at=AIRPORT))
-    small, large, ended = (each.event for each in run.notices)
-    assert (ended.area_event, ended.merged_into) == (small.area_event, large.area_event)
-    assert set(run.events()) == {large.area_event}
+def test_of_two_announced_events_that_meet_the_younger_merges_and_its_heir_gains_its_counts():
+    two_that_meet(run := Run(), ring(3, "closed", (50, 10), 10)[:1])
+    heir, merged = run.described()
+    assert (merged.merged_into, merged.state, heir.renewal) == (heir.area_event, "ended", "grew")
+    counts = [(each.incident_count, each.aircraft_count) for each in (heir, merged)]
+    assert counts == [(17, 17), (12, 12)]
+    assert {each.area_event for each in run.spells} == {heir.area_event}
+    assert {each.latest.area_event for each in run.state.open.values()} == {heir.area_event}
 
 
 @pytest.mark.parametrize("seed", [0, 1, 2, 32, 79])
 def test_any_history_gives_each_operator_one_opening_and_one_ending(seed):
     rng, state, rebuilt = np.random.default_rng(seed), Dispatcher(), Dispatcher()
-    now, flying, step, told = BEGAN, {}, Step(0, Position(0, []), [], {}, None), {}
+    now, flying, dispatching, told = BEGAN, {}, Dispatching(state), {}
     for last in [False] * 300 + [True]:
         now += 1900 if last else int(rng.choice([1, 1, 1, 10, 60, 700]))
         changes = []
@@ -178,19 +160,18 @@ def test_any_history_gives_each_operator_one_opening_and_one_ending(seed):
             if word == "closed":
                 del flying[address]
         decided = outcome(changes=changes, issued=now)
-        step.deliveries.extend(state.dispatch(decided, REGIONS.route(decided)))
+        dispatching.take(decided, REGIONS.route(decided))
         if last or rng.random() < 0.7:  # else some shard is behind
-            step.notices.extend(state.review(now))
+            dispatching.review(now, now)
         if last or rng.random() < 0.5:  # else the log is slow
-            advance(rebuilt, step)
-            assert (rebuilt.areas, rebuilt.open) == (state.areas, state.open)
+            advance(rebuilt, step := dispatching.step(now, Position(0, [])))
+            assert rebuilt == state
             for name in rebuilt.areas.events:
-                rebuilt.areas.describe(name, rebuilt.incidents(), now)
+                rebuilt.areas.describe(name, now)
             for notice in step.notices:
                 for operator in notice.seqs:
                     key = operator, notice.event.area_event
                     told.setdefault(key, []).append(notice.event.state)
-            step = replace(step, deliveries=[], notices=[])
     assert {tuple(states) for states in told.values()} == {("opened", "ended")}
 
 
@@ -226,14 +207,14 @@ def test_so_are_a_few_that_jump_alike_from_tracks_that_were_only_coarsely_checke
     assert None not in run.events() and len(set(run.events())) == 1
 
 
-@pytest.mark.parametrize(("apart_s", "events"), [(0.1, 1), (2, 0)])
-def test_a_few_aircraft_far_apart_are_one_event_if_they_froze_in_one_instant(apart_s, events):
+@pytest.mark.parametrize(("apart_s", "events"), [(0.1, 1), (20, 0)])
+def test_a_few_aircraft_far_apart_are_one_event_if_they_were_struck_at_once(apart_s, events):
     run = Run()
     for n in range(4):
         here = 48.0 + 1.2 * n, 5.0
         opened = change(n + 1, "opened", here, at=(here[0] + 0.3, 5.5 - n))
         unplaced = dict.fromkeys(["true_lat", "true_lon", "true_radius_km"])
-        run.at(5 + 8 * n, replace(opened, spoofed_from=BEGAN + apart_s * n, **unplaced))
+        run.at(5 + 22 * n, replace(opened, spoofed_from=BEGAN + apart_s * n, **unplaced))
     assert len(set(run.events())) == 1 and len(set(run.events()) - {None}) == events
 
 
@@ -294,31 +275,38 @@ def test_a_small_spoof_on_another_bearing_does_not_join_a_jam_of_drag_offs():
     assert run.events()[-1] is None
 
 
-FROZEN = {"evidence": EVIDENCE[Reason.FROZEN].finding}
+@pytest.mark.parametrize(
+    ("sent", "claim", "own_fields"),
+    [
+        pytest.param(lambda _: AIRPORT, EAST, {}, id="elsewhere"),
+        pytest.param(lambda p: (p[0] + 0.03, p[1]), (50.3, 5), {}, id="much further"),
+        pytest.param(lambda p: (p[0] + 2, p[1]), EAST, {"true_radius_km": None}, id="unplaced"),
+    ],
+)
+def test_an_event_does_not_speak_for_another_spoof(sent, claim, own_fields):
+    run = Run()
+    run.at(0, *ring(12, "opened", at=sent))
+    run.at(20, replace(change(99, "opened", WEST, at=claim), **own_fields))
+    run.at(40)
+    assert run.events()[-1] is None
+
+
+def test_one_attack_in_four_manners_is_one_event():
+    manners = [
+        lambda _: AIRPORT,
+        lambda p: (p[0] + 2, p[1]),
+        lambda p: (p[0], p[1] + 0.02),
+        any_way,
+    ]
+    run, rings = Run(), [ring(24, "opened", at=each) for each in manners]
+    for second in range(4):
+        run.at(second, *rings[second][second::4])
+    run.at(10)
+    assert len(run.events()) == 24 and {*run.events()} == {run.notices[0].event.area_event}
 
 
 def any_way(at):
     return at[0] + 0.05 * float(np.sin(99 * at[1])), at[1] + 0.07 * float(np.cos(99 * at[1]))
-
-
-@pytest.mark.parametrize(
-    ("sent", "fields", "claim", "own_fields", "after_s"),
-    [
-        pytest.param(lambda _: AIRPORT, {}, EAST, {}, 2, id="elsewhere, in the same burst"),
-        pytest.param(lambda p: (p[0] + 0.03, p[1]), {}, (50.08, 5), {}, 20, id="further"),
-        pytest.param(any_way, FROZEN, (50.05, 5), {}, 20, id="not frozen"),
-        pytest.param(any_way, {}, (50.05, 5), {}, 60, id="later, where there is no one manner"),
-        pytest.param(
-            lambda p: (p[0] + 2, p[1]), {}, EAST, {"true_radius_km": None}, 40, id="unplaced"
-        ),
-    ],
-)
-def test_an_event_does_not_speak_for_another_spoof(sent, fields, claim, own_fields, after_s):
-    run, other = Run(), replace(change(99, "opened", WEST, at=claim), **own_fields)
-    run.at(0, *(replace(each, **fields) for each in ring(12, "opened", at=sent)))
-    run.at(after_s, other)
-    members = [each for each in run.state.incidents() if each.latest.area_event]
-    assert strays(members) == [other.incident] * (len(members) - 12)
 
 
 def test_the_incidents_of_a_shard_that_stalled_through_an_attack_join_its_event():
@@ -328,7 +316,7 @@ def test_the_incidents_of_a_shard_that_stalled_through_an_attack_join_its_event(
     cleared = [replace(each, spoofed_until=BEGAN + 20) for each in ring(5, "closed")]
     assert run.at(50, *cleared, behind_s=55) == []
     held = outcome(changes=[change(99, "opened", WEST, at=AIRPORT)], issued=BEGAN + 60)
-    run.state.dispatch(held)
+    run.take(held, behind_s=55)
     assert set(run.events()) == {run.notices[0].event.area_event}
 
 
@@ -339,12 +327,6 @@ def test_an_event_ends_when_its_last_incident_is_given_up():
     assert run.at(500, cleared) == []
     run.at(1800, replace(silent, ending="unheard", spoofed_until=BEGAN))
     assert run.notices[-1].event.ending == "unheard"
-
-
-def test_two_aircraft_that_freeze_in_one_instant_are_an_event():
-    run = Run()
-    run.at(0, *(replace(each, **FROZEN) for each in ring(2, "opened", at=any_way)))
-    assert None not in run.events()
 
 
 def dragged_by(spoofers):
@@ -364,15 +346,6 @@ def test_a_few_distant_drags_may_have_one_spoofer_or_two_so_each_is_told_alone()
     assert run.events() == [None] * 3
 
 
-@pytest.mark.parametrize(("lat", "radius_km"), [(50.06, 0.1), (50.05, 4.0), (50.05, None)])
-def test_a_spoof_that_is_only_roughly_like_an_events_strays(lat, radius_km):
-    run = Run()
-    run.at(0, *ring(12, "opened", at=lambda p: (p[0] + 0.05, p[1])))
-    newcomer = replace(change(99, "opened", WEST, at=(lat, 5.0)), true_radius_km=radius_km)
-    run.at(50 if radius_km == 4 else 20, newcomer)
-    assert run.events()[-1] is None or strays(run.state.incidents()) == [newcomer.incident]
-
-
 @pytest.mark.parametrize("spoofer", [(50, 5), (50, 8)], ids=["the event's", "another"])
 def test_a_newcomer_that_is_sent_to_the_events_place_is_taken_for_its_victim(spoofer):
     """No alert shows whose it is. It has alerts of its own all the same."""
@@ -381,26 +354,20 @@ def test_a_newcomer_that_is_sent_to_the_events_place_is_taken_for_its_victim(spo
     assert length(points([spoofer]) - points([place])) <= REACH_KM
     run.at(50, change(99, "opened", place, at=AIRPORT))
     assert len(run.events()) == 13 and len(set(run.events())) == 1
-    assert not strays(run.state.incidents())
 
 
-@pytest.mark.parametrize("merged_s", [3, 30])
-def test_an_operator_whose_incident_closed_before_a_merger_is_told_of_the_heir(merged_s):
-    run, eastern = Run(), change(20, "opened", (50, 10.5), at=AIRPORT)
-    run.at(0, *ring(5, "opened", (50, 1)))
-    run.at(1, change(10, "opened", (50, 9.5), at=AIRPORT), eastern)
-    run.at(1, verdicts=[verdict(20, EAST, began=BEGAN)])
-    run.at(merged_s - 1, replace(eastern, state="closed"))
-    run.at(merged_s, change(99, "opened", (50, 5), at=AIRPORT))
-    run.at(40)
-    heir = run.events()[-1]
-    assert [n.event.state for n in run.notices if "east" in n.seqs and n.event.area_event == heir]
+def test_an_operator_whose_incident_closed_before_a_merger_is_told_of_the_heir():
+    two_that_meet(run := Run(), ring(3, "closed", (50, 10), 10)[:1])
+    heir = run.described()[0].area_event
+    told = [n.event.state for n in run.notices if "east" in n.seqs and n.event.area_event == heir]
+    assert told == ["opened"]
 
 
-def test_a_spoof_that_outlives_its_event_leaves_it():
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_a_spoof_that_outlives_its_event_stays_in_it_until_it_is_renewed(is_renewed):
     run = Run()
     run.at(0, *ring(5, "opened"))
     run.at(40, *ring(5, "closed")[1:])
     assert run.at(91) == [("ended", {"west": 2})]
-    run.at(125, ring(5, "updated")[0])
-    assert run.events()[-1] is None
+    run.at(125, replace(ring(5, "updated")[0], renewed=BEGAN + 125.0 if is_renewed else None))
+    assert (run.events()[-1] is None) == is_renewed

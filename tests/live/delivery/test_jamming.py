@@ -4,21 +4,17 @@ from msgspec.structs import replace
 
 from skywatch.base.records import join
 from skywatch.core.engine.outcome import FIXED, NO_FIX
-from skywatch.formats.steps import Position, Step, decode_step, encode_step
-from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.jamming import JamWatch
-from skywatch.live.delivery.steps import DispatcherStep, advance
+from tests.live.delivery.desk import Desk
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, outcome, with_fix, without_fix
 from tests.live.delivery.test_area_events import AIRPORT, ring
-from tests.live.delivery.test_dispatch import REGIONS
 
 
-class Sky:
-    """Runs second by second. It also rebuilds the dispatcher from what that saves."""
+class Sky(Desk):
+    """Runs second by second."""
 
     def __init__(self, *fixed):
-        self.state, self.rebuilt, self.watch = Dispatcher(), Dispatcher(), JamWatch()
-        self.now, self.fixed, self.listed, self.notices = float(BEGAN), join(fixed, FIXED), [], []
+        super().__init__()
+        self.now, self.fixed, self.listed = float(BEGAN), join(fixed, FIXED), []
         self.run(10)
 
     def lose(self, count, **fields):
@@ -34,18 +30,10 @@ class Sky:
             told, changes = [replace(each, issued=now, time=now) for each in changes], ()
             decided = replace(outcome(changes=told, issued=now), no_fix=rows)
             decided = decided if now % 5 else replace(decided, fixed=self.fixed)
-            deliveries = self.state.dispatch(decided, routes := REGIONS.route(decided))
-            self.watch.take(decided, routes)
-            jams, moved = self.watch.look(self.state, now, now)
-            notices = self.state.review(now)
-            step = Step(now, Position(0, []), deliveries + moved, {}, self.state, notices, {}, jams)
-            saved = decode_step(encode_step(step), DispatcherStep)
-            advance(self.rebuilt, saved)
-            assert self.rebuilt == saved.state == self.state
-            self.notices += notices
+            self.take(decided)
 
-    def told(self, operator="west"):
-        return [(n.event.kind, n.event.state) for n in self.notices if operator in n.seqs]
+    def jams(self):
+        return [each for each in self.described() if each.state == "opened"]
 
 
 OPENED, ENDED = ("jamming", "opened"), ("jamming", "ended")
@@ -55,9 +43,9 @@ OPENED, ENDED = ("jamming", "opened"), ("jamming", "ended")
 def test_several_that_lose_their_fix_together_are_one_event_through_a_failover(jammed, others):
     sky = Sky(with_fix(others))
     sky.lose(jammed)
-    sky.run(3)
+    sky.run(6)
     assert sky.told() == [OPENED] and not sky.told("east")
-    sky.watch = JamWatch()
+    sky.fail_over()
     sky.run(120)
     assert sky.told() == [OPENED]
     sky.listed[0]["regained"] = True
@@ -65,7 +53,7 @@ def test_several_that_lose_their_fix_together_are_one_event_through_a_failover(j
     assert sky.told() == [OPENED, ENDED]
     event = sky.notices[-1].event
     assert (event.aircraft_count, event.no_fix_count, event.incident_count) == (jammed, jammed, 0)
-    assert event.spoofed_until - event.spoofed_from == pytest.approx(121, abs=3)
+    assert event.spoofed_until - event.spoofed_from == pytest.approx(127, abs=3)
     assert (event.struck_lat, event.struck_lon) == pytest.approx(WEST, abs=0.6)
 
 
@@ -82,7 +70,7 @@ def test_several_that_lose_their_fix_together_are_one_event_through_a_failover(j
 def test_these_are_not_jamming_even_to_a_dispatcher_that_has_just_started(count, others, fields):
     sky = Sky(with_fix(others))
     sky.lose(count, **fields)
-    sky.watch = JamWatch()
+    sky.fail_over()
     sky.run(40)
     assert not sky.notices
 
@@ -100,7 +88,7 @@ def test_receivers_that_fall_silent_do_not_leave_a_sky_of_broken_ones(seconds):
 def test_a_sky_that_is_jammed_before_it_is_heard_is_an_event_that_hides_its_hearers():
     sky = Sky(with_fix(2))
     sky.lose(15, centre=(50.13, 5.21), lost_there=False, route_lat=np.nan, route_lon=np.nan)
-    sky.run(3)
+    sky.run(6)
     (event,) = (notice.event for notice in sky.notices)
     assert (event.struck_lat, event.struck_lon, event.struck_radius_km) == (50, 5, 200)
 
@@ -137,17 +125,19 @@ def test_a_mixed_event_is_told_once_counts_both_kinds_and_leaves_a_lone_spoof_ou
 
 
 def test_far_jammers_are_two_events_until_the_jamming_between_joins_them():
-    sky = Sky()
+    sky = Sky(with_fix(10, (50, 8.5)))
     sky.lose(20)
     sky.lose(20, centre=(50, 12))
     sky.run(10)
-    assert sky.told() == sky.told("east") == [OPENED] and len(sky.state.areas.jams()) == 2
+    assert sky.told() == sky.told("east") == [OPENED] and len(sky.jams()) == 2
+    sky.fixed = sky.fixed[:0]
     for lon in (7, 8.5, 10):
         sky.lose(20, centre=(50, lon))
     sky.run(10)
-    ((event, _),) = sky.state.areas.jams()
-    assert len(event.no_fix) == 100 and sorted(event.told) == ["east", "west"]
-    assert 7.5 < event.jam.lon < 9.5 and event.jam.radius_km > 250
+    (event,) = sky.jams()
+    assert event.no_fix_count == 100
+    assert sorted(sky.state.areas.events[event.area_event].told) == ["east", "west"]
+    assert 7.5 < event.struck_lon < 9.5 and event.struck_radius_km > 250
 
 
 @pytest.mark.parametrize("fails_over", [False, True])
@@ -158,25 +148,26 @@ def test_a_jam_whose_receivers_drop_out_is_unheard_and_not_over(jammed, others, 
     sky = Sky(fixed := with_fix(others))
     sky.lose(jammed)
     sky.run(30)
-    (listed,), ((event, _),) = sky.listed, sky.state.areas.jams()
+    (listed,) = sky.listed
     sky.fixed, sky.listed = fixed[: 2 * left or None], [listed[:left].copy()]
     sky.run(20)
-    sky.watch = JamWatch() if fails_over else sky.watch
+    if fails_over:
+        sky.fail_over()
     sky.listed[0]["regained"] = True  # they have flown out of it
     sky.run(200)
-    assert sky.told() == [OPENED] and event.is_unheard(sky.now)
+    assert sky.told() == [OPENED] and sky.jams()[0].unheard
     sky.fixed = fixed
     sky.run(10)
     sky.listed = [listed]
     sky.run(100)
-    assert sky.told() == [OPENED] and not event.is_unheard(sky.now)
+    assert sky.told() == [OPENED] and not sky.jams()[0].unheard
     sky.listed[0]["regained"] = True
     sky.run(95)
     assert sky.told() == [OPENED, ENDED] and sky.notices[-1].event.ending == "recovered"
 
 
 @pytest.mark.parametrize(
-    ("heard", "after_s", "ending"), [(20, 70, "recovered"), (0, 1610, "unheard")]
+    ("heard", "after_s", "ending"), [(20, 40, "recovered"), (0, 1610, "unheard")]
 )
 def test_a_jam_that_stops_unheard_ends_as_what_is_heard_next(heard, after_s, ending):
     sky = Sky()
@@ -194,7 +185,7 @@ def test_a_jam_that_stops_unheard_ends_as_what_is_heard_next(heard, after_s, end
 
 @pytest.mark.parametrize(
     ("recovered", "heard_lat", "told"),
-    [(10, 53, [OPENED, ENDED]), (0, 53, [OPENED]), (10, 50, [OPENED])],
+    [(10, 53, [OPENED, ENDED]), (0, 53, [OPENED, ENDED]), (10, 50, [OPENED])],
 )
 def test_aircraft_that_never_get_their_fix_back_do_not_carry_an_event_away(
     recovered, heard_lat, told
@@ -215,8 +206,7 @@ def test_an_events_circle_does_not_close_round_the_last_to_recover():
     sky.run(10)
     sky.listed[0]["regained"] = sky.listed[0]["route_lat"] < 50.4
     sky.run(20)
-    ((_, jam),) = sky.state.areas.jams()
-    assert jam.lat == sky.notices[0].event.struck_lat
+    assert sky.jams()[0].struck_lat == sky.notices[0].event.struck_lat
 
 
 def test_jamming_that_takes_in_older_spoofing_begins_when_that_did():
@@ -226,8 +216,8 @@ def test_jamming_that_takes_in_older_spoofing_begins_when_that_did():
     sky.run(10, ring(5, "closed"))
     sky.lose(20)
     sky.run(10)
-    assert sky.told()[-1] == OPENED
-    assert {notice.event.spoofed_from for notice in sky.notices} == {BEGAN + 11}
+    (event,) = sky.jams()
+    assert (event.kind, event.spoofed_from) == ("jamming", BEGAN + 11)
 
 
 @pytest.mark.parametrize("was_spoofing", [False, True])
@@ -251,7 +241,7 @@ def test_a_jammer_that_frees_half_at_once_may_have_stopped_or_only_weakened(has_
     sky.lose(30, lat_per_s=0.002)
     sky.run(30)
     sky.listed[0]["regained"][:15], freed = True, sky.now
-    sky.fixed = join([with_fix(25), with_fix(15, first=0x100)], FIXED)
+    sky.fixed = with_fix(15, first=0x100)
     sky.listed[0]["route_true_lat"] = 53
     sky.run(300)
     assert sky.told() == [OPENED]
@@ -262,12 +252,16 @@ def test_a_jammer_that_frees_half_at_once_may_have_stopped_or_only_weakened(has_
         assert sky.notices[-1].event.spoofed_until == pytest.approx(freed, abs=2)
 
 
-def test_aircraft_that_lose_their_fix_at_once_on_both_sides_of_a_jammer_are_one_event():
-    sky = Sky(with_fix(900, (50, 7.5)))
-    sky.lose(5)
-    sky.lose(5, centre=(50, 9.9))
+@pytest.mark.parametrize(("altitude_m", "events"), [(1000, 1), (10_000, 2)])
+def test_clean_traffic_between_makes_two_events_unless_it_may_be_under_the_horizon(
+    altitude_m, events
+):
+    sky = Sky(between := with_fix(12, (50, 7.5)))
+    sky.fixed["altitude_m"] = np.full(len(between), altitude_m)
+    sky.lose(10)
+    sky.lose(10, centre=(50, 9.9))
     sky.run(10)
-    assert sky.told() == [OPENED] and sky.notices[0].event.no_fix_count == 10
+    assert [each.event.no_fix_count for each in sky.notices] == [20 // events] * events
 
 
 def test_an_aircraft_that_is_next_heard_long_after_does_not_date_the_end():
@@ -288,10 +282,9 @@ def test_a_jam_that_widens_just_as_it_goes_unheard_is_not_ended_by_those_that_it
     sky = Sky(with_fix(60, (50, 7.5)))
     sky.lose(20)
     sky.run(30)
-    sky.lose(20, centre=(50, 7))
-    sky.run(1)
+    sky.lose(20, centre=(50, 5.5))
+    sky.run(7)
     sky.listed.clear()
-    sky.watch._listed.clear()
     sky.run(100)
     assert sky.told() == [OPENED]
 
@@ -311,8 +304,8 @@ def test_a_zone_that_aircraft_enter_one_by_one_is_dated_by_the_first():
         sky.lose(1)
         sky.run(wait_s)
     sky.run(60)
-    (event,) = sky.state.areas.events.values()
-    assert (sky.notices[-1].event.spoofed_from, len(event.no_fix)) == (BEGAN + 10, 12)
+    (event,) = sky.jams()
+    assert (sky.notices[-1].event.spoofed_from, event.no_fix_count) == (BEGAN + 10, 12)
 
 
 def test_but_not_by_a_loss_that_a_busy_sky_would_have_by_chance():

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.client import Client
-from skywatch.live.delivery import area_events, saved
+from skywatch.live.delivery import saved, watch
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.marks import Made, Marks
 from tests.live.delivery.outcomes import WEST, change
@@ -57,7 +57,8 @@ async def test_a_gateway_that_is_behind_with_marks_shows_no_old_one(rig, monkeyp
 
 @pytest.mark.parametrize("is_forgotten", [False, True])
 async def test_an_event_that_was_renewed_can_be_marked_long_after(rig, monkeypatch, is_forgotten):
-    monkeypatch.setattr(area_events.Event, "renewed", time.time())
+    renewal = {"renewed": time.time()}
+    monkeypatch.setattr(watch.Watch, "_renewed", lambda *_: renewal)
     monkeypatch.setattr(saved, "REMEMBER_CLOSED_S", -60)
     api = await Api.of(await rig.gateway())
     alerts = api.gateway.app[GATEWAY].alerts

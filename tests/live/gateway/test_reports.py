@@ -15,9 +15,11 @@ from skywatch.cluster.logs import INTERFERENCE
 from skywatch.core.engine.outcome import TRACK_POINT
 from skywatch.formats.alerts import AreaEvent
 from skywatch.formats.reports import Account, Flight, Footprint, Passes, Place, encode_passes, total
+from skywatch.formats.spells import Spell
+from skywatch.live.delivery import area_events
+from skywatch.live.delivery.source import locate
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.reports.report import make_report
-from skywatch.live.gateway.reports.source import locate
 from tests.live.delivery.outcomes import EAST, WEST, change, with_fix, without_fix
 from tests.live.delivery.test_area_events import ring
 from tests.live.gateway.rig import WAIT_S, Stream, until
@@ -61,7 +63,7 @@ async def report_when(api, name, is_ready):
 
 
 async def test_a_successor_accounts_for_what_a_dead_dispatcher_had_only_read(rig, monkeypatch):
-    monkeypatch.setattr("skywatch.live.delivery.flights._QUIET_S", 600)  # so none is over yet
+    monkeypatch.setattr("skywatch.live.delivery.spells.QUIET_S", 600)  # so none is over yet
     api = await Api.of(await rig.gateway())
     stream, jamming = await Stream.open(api.gateway, "notices"), jam_and_track(rig)
     name = (await stream.next("area_event")).data["area_event"]
@@ -74,6 +76,7 @@ async def test_a_successor_accounts_for_what_a_dead_dispatcher_had_only_read(rig
     await rig.shards[1].say(changes=[change(0xABCDEF, "opened", WEST)])
     await alerts.next("alert")  # so the saved position is past the jam
     rig.dispatcher.cancel()
+    monkeypatch.undo()
     await rig.start_dispatcher("b")
 
     def has_ends(report):
@@ -156,8 +159,8 @@ def test_a_notam_rounds_outwards_and_a_return_flight_is_another(state, unheard, 
     )
     starts = MIDNIGHT + 60, MIDNIGHT + 400, MIDNIGHT + 5000
     own = {"levels_ft": (8050, 35_025), "operators": frozenset({"west"})}
-    flights = [Flight("00000a", start, start + 300, **own) for start in starts]
-    report = make_report(event, Account("", [*flights, Flight("00000b", 0, 1)]), "west")
+    spells = [Spell("00000a", "spoofed", start, start + 300, **own) for start in starts]
+    report = make_report(event, spells, Account("", [Flight("00000b", 0, 1)]), "west")
     assert [each["until"] - each["since"] for each in report["flights"]] == [640, 300]
     assert report["source"] is None
     _, qualifiers, times, *text = report["notam"].splitlines()
@@ -196,20 +199,27 @@ async def test_interference_adds_up_by_hour_and_day_as_it_is_counted(rig):
         assert (await api.gateway.get(f"/v1/interference?{bad}")).status == 400
 
 
-@pytest.mark.parametrize(("spared_lat", "is_wide"), [(50.6, False), (49.4, True)])
-def test_aircraft_that_fly_off_with_no_fix_count_unless_others_there_have_one(spared_lat, is_wide):
+def test_a_report_tells_which_flights_go_on_and_at_what_levels_they_were_struck():
     circle = {"struck_lat": 50, "struck_lon": 8, "struck_radius_km": 26, "incident_count": 0}
     times = {"issued": 480, "spoofed_from": 0, "spoofed_until": 480}
     event = AreaEvent(area_event="area-000001-1", state="opened", **circle, **times)
-    flights = [Flight(f"{n:06x}", 0, 480, no_fix=True) for n in range(11)]
-    for number, flight in enumerate(flights):
-        flight.was_at(Place(0, 49.8, 8, 1, None))
-        flight.was_at(Place(480, 51 if number < 3 else 50.2, 8, 1, None))
-    account = Account("", flights, Footprint([(49.8, 8), (50.2, 8)], [(spared_lat, 8)]))
-    assert (make_report(event, account, "west")["area"]["radius_km"] > 50) == is_wide
+    own = {"operators": frozenset({"west"})}
+    spells = [
+        Spell("00000a", "degraded", 0, 60, "unheard", **own),
+        Spell("00000a", "no_fix", 60, 480, **own),
+        Spell("00000b", "no_fix", 1, 200, "recovered", **own),
+    ]
+    for spell in spells:
+        spell.was_at(Place(spell.since, 50, 8, 1, 30_000))
+    spells[1].was_at(Place(480, 52, 8, 1, 2000))  # it has flown on, and is landing
+    report = make_report(event, spells, Account(""), "west")
+    told = [(each["degraded"], each["ending"], each["lowest_ft"]) for each in report["flights"]]
+    assert told == [(True, None, 2000), (False, "recovered", 30_000)]
+    assert (report["area"]["radius_km"], report["lowest_ft"]) == (26, 30_000)
 
 
-async def test_a_spoof_that_outlives_its_event_does_not_change_its_report(rig):
+async def test_a_spoof_that_outlives_its_event_does_not_change_its_report(rig, monkeypatch):
+    monkeypatch.setattr(area_events, "CALM_S", 0)
     api, now = await Api.of(await rig.gateway()), time.time()
     alerts, old = api.gateway.app[GATEWAY].alerts, {"time": now - 100, "issued": now}
     told = [*ring(5, "opened"), *ring(5, "closed")[1:]]

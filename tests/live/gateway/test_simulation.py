@@ -49,13 +49,13 @@ RESHARD_S, TRAFFIC_S, RECOVERY_S = 14, 28, 120
 def short_memories(monkeypatch):
     """So that checkpoints, bisection and reading from the logs are all common."""
     monkeypatch.setattr(steps, "CHECKPOINT_STEPS", 8)
-    monkeypatch.setattr(tenure, "CHECKPOINT_STEPS", 8)
     monkeypatch.setattr(saved, "RECENT_ALERTS", 3)
     monkeypatch.setattr(saved, "BATCH_ALERTS", 4)
     monkeypatch.setattr(tenure, "POSITION_STEP_S", 2.0)
     monkeypatch.setattr(area_events, "QUIET_S", 6.0)
     monkeypatch.setattr(area_events, "UNHEARD_S", 12.0)
     monkeypatch.setattr(area_events, "SETTLE_S", 1.0)
+    monkeypatch.setattr(area_events, "CALM_S", 2.0)
     monkeypatch.setattr(feed, "SEND_S", 1.0)
     monkeypatch.setattr(publisher, "KEEP_TICKS", 8)
     monkeypatch.setattr(publisher, "ANSWER_BYTES", 200)

@@ -3,7 +3,13 @@
 import { html, nameOf, quiet, utc } from "./dom.js";
 import { subjectOf, unseen } from "./items.js";
 
-const RENEWALS = { grew: "doubled", moved: "moved", resumed: "resumed", spoofs: "began to spoof" };
+const RENEWALS = {
+  grew: "doubled",
+  moved: "moved",
+  resumed: "resumed",
+  spoofs: "began to spoof",
+  jams: "began to jam",
+};
 
 const idOf = ({ event, gap, incidents }) => event?.area_event ?? gap?.gap ?? incidents[0].incident;
 

@@ -34,7 +34,8 @@ function eventAlarm(item, now) {
   const { key, event, incidents } = item;
   const kind = event.kind === "jamming" ? titleOf(event) : "Spoofing";
   const change = event.lapsed_mark && renewalOf(event).replace("began", "begun");
-  const title = change ? `${kind.replace(" and spoofing", "")} has ${change}` : kind;
+  const before = event.renewal === "jams" ? "Spoofing" : kind.replace(" and spoofing", "");
+  const title = change ? `${before} has ${change}` : kind;
   const count = event.aircraft_count ?? aircraftIn(incidents);
   const words = `${title}: ${count} aircraft${suffix(phaseOf(item, now))}`;
   return { key, news: newsOf(item), view: { event: key }, words };

@@ -89,7 +89,7 @@ class Excerpt(msgspec.Struct, array_like=True):
 
 def size_of(outcome: Outcome) -> int:
     tables = outcome.verdicts, outcome.receptions, outcome.lost, outcome.no_fix, outcome.fixed
-    return sum(table.nbytes for table in (*tables, outcome.tracks))
+    return sum(table.nbytes for table in (*tables, outcome.tracks, outcome.degraded))
 
 
 def _shares(tick: SavedTick, operators: set[str]) -> tuple[Outcome, Routes] | None:
@@ -97,25 +97,25 @@ def _shares(tick: SavedTick, operators: set[str]) -> tuple[Outcome, Routes] | No
     if any(
         s.stop - s.start > most and name in operators for name, s in tick.routes.verdicts.spans()
     ):
-        return replace(tick.outcome, incidents=[], fixed=tick.outcome.fixed[:0]), replace(
-            tick.routes, incidents=NOBODY
-        )
+        return _for_gateways(tick.outcome), replace(tick.routes, incidents=NOBODY, degraded=NOBODY)
     rows, verdicts = _sent_to(tick.routes.verdicts, operators)
     gone, lost = _sent_to(tick.routes.lost, operators)
     listed, no_fix = _sent_to(tick.routes.no_fix, operators)
     points, tracks = _sent_to(tick.routes.tracks, operators)
     if not (len(rows) or len(gone) or len(listed) or len(points)):
         return None
-    outcome = with_verdicts(tick.outcome, rows)
+    outcome = with_verdicts(_for_gateways(tick.outcome), rows)
     outcome = replace(
         outcome,
         lost=outcome.lost.take(gone),
-        incidents=[],
         no_fix=outcome.no_fix.take(listed),
-        fixed=outcome.fixed[:0],
         tracks=outcome.tracks.take(points),
     )
     return outcome, Routes(verdicts, lost, NOBODY, no_fix, tracks)
+
+
+def _for_gateways(outcome: Outcome) -> Outcome:
+    return replace(outcome, incidents=[], fixed=outcome.fixed[:0], degraded=outcome.degraded[:0])
 
 
 def _sent_to(recipients: Recipients, operators: set[str]) -> tuple[Array, Recipients]:
@@ -131,7 +131,7 @@ def _sent_to(recipients: Recipients, operators: set[str]) -> tuple[Array, Recipi
 def _incidents(tick: SavedTick) -> tuple[Outcome, Routes] | None:
     outcome, recipients = tick.outcome, tick.routes.verdicts
     named = outcome.verdicts["incident"] != 0
-    tables = outcome.no_fix, outcome.fixed, outcome.tracks
+    tables = outcome.no_fix, outcome.degraded, outcome.fixed, outcome.tracks
     if not (outcome.incidents or named.any() or any(map(len, tables))):
         return None
     verdicts = outcome.verdicts.take(np.flatnonzero(named))

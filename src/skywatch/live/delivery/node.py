@@ -2,7 +2,7 @@
 
 import asyncio
 
-import scipy.sparse.csgraph  # noqa: F401 (or the first alert would wait for it to load)
+import scipy.special  # noqa: F401 (or the first alert would wait for it to load)
 
 from skywatch.cluster.logs import ALERTS, INTERFERENCE, WEBHOOKS
 from skywatch.cluster.node import Node

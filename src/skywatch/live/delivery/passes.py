@@ -1,4 +1,4 @@
-"""Counts the flights through each cell, and those of them that were jammed or spoofed there.
+"""Counts the flights through each cell, and those of them that were in a spell there.
 
 A flight counts each time that it enters a cell, and anew each hour, so that counts can be added.
 They have a ledger of their own, with two entries a minute. A change of dispatcher loses up to a
@@ -33,6 +33,7 @@ class PassCounter:
         """An earlier dispatcher may have counted the ticks that were issued until then."""
         self._inherited_until = inherited_until
         self._inherited = set[int]()  # affected aircraft of those ticks that are not yet placed
+        self._affected = np.zeros(0, int)
         self._began = 0.0  # of this entry
         self._within: dict[int, tuple[int, bool]] = {}  # by aircraft: its cell, and if affected
         self._rows: list[_Row] = []
@@ -43,9 +44,11 @@ class PassCounter:
         if outcome.issued <= self._inherited_until:
             self._enter(fixed["aircraft"].tolist(), fixed["lat"], fixed["lon"], affected=False)
             self._inherited.update(outcome.no_fix["aircraft"].tolist())
+            self._inherited.update(outcome.degraded["aircraft"].tolist())
             self._inherited.update((outcome.verdicts["head"] & 0xFFFFFF).tolist())
         elif len(fixed):
             due = fixed[(fixed["aircraft"] + int(outcome.issued / CENSUS_S)) % _CENSUSES == 0]
+            due = due[~np.isin(due["aircraft"], self._affected)]  # degraded ones have a fix
             entered = self._enter(due["aircraft"].tolist(), due["lat"], due["lon"], affected=False)
             self._rows += entered.values()
 
@@ -58,6 +61,7 @@ class PassCounter:
             if self._began and began // HOUR_S != self._began // HOUR_S:
                 self._within, self._inherited, self._inherited_until = {}, set(), 0.0
             self._began = began
+        self._affected = np.array([*places], int)
         lat, lon = np.reshape([(each.lat, each.lon) for each in places.values()], (-1, 2)).T
         entered = self._enter([*places], lat, lon, affected=True)
         self._rows += (row for address, row in entered.items() if address not in self._inherited)

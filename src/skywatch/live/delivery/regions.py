@@ -63,7 +63,7 @@ class Regions:
     def route(self, outcome: Outcome) -> Routes:
         places = [(c.lat, c.lon, c.heard_lat, c.heard_lon) for c in outcome.incidents]
         tables = outcome.verdicts, outcome.lost, np.array(places, _ROUTE), outcome.no_fix
-        return Routes(*map(self.recipients, (*tables, _by_place(outcome.tracks))))
+        return Routes(*map(self.recipients, (*tables, _by_place(outcome.tracks), outcome.degraded)))
 
     def recipients(self, table: Array) -> Recipients:
         """Route rows by the claim and by where they are heard. A border belongs to both sides."""

@@ -103,14 +103,12 @@ class SavedAlerts:
         }
 
     def current_events(self, operator: str) -> list[str]:
-        """The area events of those incidents, and any jamming that it was told of as lately."""
+        """The area events of those incidents, and those that it was told of, until as lately."""
         names = {each.latest.area_event for each in self.current(operator).values()}
-        events = self.state.areas.events
+        events, since = self.state.areas.events, self.time - REMEMBER_CLOSED_S
         for name, event in events.items():
-            ended = event.ended
-            is_recent = ended and ended.issued > self.time - REMEMBER_CLOSED_S
-            was_jam = ended and is_recent and ended.kind == "jamming" and not ended.merged_into
-            if (event.jam or was_jam) and operator in (event.told or ()):
+            is_recent = not event.ended or event.ended.issued > since
+            if is_recent and not event.summary.merged_into and operator in (event.told or ()):
                 names.add(name)
         return [name for name in events if name in names]
 

@@ -64,11 +64,18 @@ _PLACING = (
 )
 
 
-def summarise(name: str, stories: Sequence[Story], now: float) -> AreaEvent:
-    lat, lon, radius_km = circle(points([heard(story.opened) for story in stories]))
+def falsehood(stories: Sequence[Story]) -> dict[str, Any]:
+    """An area event's fields for the place or the offset that most of these incidents share."""
     going_on = [story for story in stories if story.latest.state != "closed"]
     worst = [story.worst for story in (going_on if len(going_on) > 1 else stories)]
     claims, truths = points([(a.lat, a.lon) for a in worst]), points([*map(heard, worst)])
+    nothing = dict.fromkeys(["sent_to_lat", "sent_to_lon", "shift_km", "shift_bearing"])
+    return nothing | (_shared_spot(claims, truths) or _shared_shift(shifts(claims, truths)))
+
+
+def summarise(name: str, stories: Sequence[Story], now: float) -> AreaEvent:
+    """An area event, from nothing but its incidents."""
+    lat, lon, radius_km = circle(points([heard(story.opened) for story in stories]))
     return AreaEvent(
         area_event=name,
         state="opened",
@@ -80,7 +87,7 @@ def summarise(name: str, stories: Sequence[Story], now: float) -> AreaEvent:
         struck_lat=lat,
         struck_lon=lon,
         struck_radius_km=radius_km,
-        **(shared_spot(claims, truths) or _shared_shift(shifts(claims, truths))),
+        **falsehood(stories),
     )
 
 
@@ -121,7 +128,7 @@ def compass(places: Array) -> tuple[Array, Array]:
     return east, np.cross(places, east) / EARTH_KM
 
 
-def shared_spot(claims: Array, truths: Array) -> dict[str, Any]:
+def _shared_spot(claims: Array, truths: Array) -> dict[str, Any]:
     spot, away = _consensus(claims)
     # Honest neighbours claim nearly one place too, so the offset must dwarf the spread.
     if not _most((away <= SPOT_KM) & (length(claims - truths) > 2 * SPOT_KM), away):

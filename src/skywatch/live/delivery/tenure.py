@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+from collections.abc import Iterator
 
+import structlog
 from msgspec.structs import replace
 from prometheus_client import Counter
 
@@ -11,18 +13,14 @@ from skywatch.cluster.logs import shard_log
 from skywatch.cluster.node import Node
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats import coverage
-from skywatch.formats.alerts import Delivery, Jam, Notice
-from skywatch.formats.reports import Account
-from skywatch.formats.steps import Position, Step, encode_step
-from skywatch.live.delivery import heartbeat
+from skywatch.formats.steps import Position
+from skywatch.live.delivery import heartbeat, source, steps
+from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.delivery.excerpts import DELAYED_S, Excerpt, Query
-from skywatch.live.delivery.fixes import Fixes
-from skywatch.live.delivery.flights import UNSAVED_S, Flights
-from skywatch.live.delivery.jamming import JamWatch
 from skywatch.live.delivery.passes import PassCounter
 from skywatch.live.delivery.region_cells import RegionCells
 from skywatch.live.delivery.shards import ShardReader
-from skywatch.live.delivery.steps import CHECKPOINT_STEPS, recover
+from skywatch.live.delivery.spells import QUIET_S, Spells
 from skywatch.storage.log import Log, Trimmed, Writer
 
 POSITION_STEP_S = 15.0
@@ -34,20 +32,28 @@ ABREAST_S = 3.0
 """A shard that is being caught up on waits this long after each excerpt for those further back.
 Otherwise its incidents could close before the rest of their attack has opened."""
 REVIEW_S = 1.0
-"""Between looks at the flights that are affected."""
+"""Between looks at what is to be saved of spells and area events."""
+UNSAVED_S = 2 * QUIET_S
+"""A spell that fell silent this long before a step was saved in it, or before it."""
 
 _ALERTS = Counter("skywatch_alerts", "Alerts saved", ["state"])
+_FAILURES = Counter("skywatch_area_event_failures", "Errors in following spells and area events")
+
+
+@contextlib.contextmanager
+def _sparing_alerts() -> Iterator[None]:
+    """A successor would meet the same input, so an error here would stop every alert."""
+    try:
+        yield
+    except Exception:
+        _FAILURES.inc()
+        structlog.get_logger().exception("could not follow spells and area events")
 
 
 class Tenure:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._unsaved: list[Delivery] = []
-        self._notices: list[Notice] = []
-        self._jams: list[Jam] = []
         self._gaps: list[coverage.GapNotice] = []
-        self._accounts: list[Account] = []
-        self._watch = JamWatch()
         self._reached = [0.0]  # by shard, the time of the last tick taken
         self._judged = [0.0]  # and how far its input had got by then
         self._moved = False  # whether the position differs from the saved one
@@ -60,27 +66,26 @@ class Tenure:
         return max(self._reached)
 
     async def run(self, log: Log, writer: Writer) -> None:
-        self._state, step = await recover(log, writer.last)
+        self._state, step = await steps.recover(log, writer.last)
         self._state.number_above(self._node.registry.seq_floor)
         start = Position(0, [0] * self._node.layout.shard_counts[0])
         self._position = step.position if step else start
         self._passes = PassCounter(step.time + POSITION_STEP_S if step else 0.0)
-        going_on = self._state.areas.going_on
-        members = [each for each in self._state.incidents() if going_on(each.latest.area_event)]
-        self._flights = Flights(members)
+        self._dispatching = Dispatching(self._state, _sparing_alerts)
         async with asyncio.TaskGroup() as group:
-            if step and any(map(going_on, self._state.areas.events)):
+            if step and any(not each.ending for each in self._state.spells.values()):
                 for shard, last in enumerate(step.position.numbers):
-                    reader = self._reader(shard)
-                    group.create_task(self._recall(Flights(members), reader, last, step.time))
+                    earlier = Spells(self._state.spells.values())
+                    group.create_task(self._recall(earlier, self._reader(shard), last))
             group.create_task(self._read())
-            group.create_task(self._keep_accounts())
+            group.create_task(self._review())
+            group.create_task(self._locate_sources())
             group.create_task(self._passes.save(self._node.store))
             group.create_task(self._watch_coverage())
             await self._save(writer, step.time if step else 0.0)
 
-    async def _recall(self, flights: Flights, reader: ShardReader, last: int, time: float) -> None:
-        """Account for what the predecessor had read, up to that tick, and not yet accounted for."""
+    async def _recall(self, earlier: Spells, reader: ShardReader, last: int) -> None:
+        """Add to the spells what the predecessor had read, up to that tick, and not yet saved."""
         after = max(last - round(UNSAVED_S / TICK_S), 0)
         while after < last:
             try:
@@ -90,22 +95,30 @@ class Tenure:
             except FormatError:  # no alert needs these ticks
                 break
             for part in excerpt.parts:
-                flights.take(part.outcome, part.routes)
+                earlier.take(part.outcome, part.routes)
             after = excerpt.last
-        self._accounts += flights.review(self._state.areas, Fixes(), time)
+        self._dispatching.spells.recall(earlier)
 
     def _reader(self, shard: int) -> ShardReader:
         log = shard_log(self._position.generation, shard)
         return ShardReader(self._node.store, log, self._node.machine)
 
-    async def _keep_accounts(self) -> None:
+    async def _review(self) -> None:
         while True:
             await asyncio.sleep(REVIEW_S)
             if judged := max(self._judged):
-                self._accounts += self._flights.review(self._state.areas, self._watch, judged)
-                self._passes.take_affected(self._flights.places(judged), judged)
-            if self._accounts:
+                self._passes.take_affected(self._dispatching.spells.places(judged), judged)
+            if self._dispatching.has_news():
                 self._news.set()
+
+    async def _locate_sources(self) -> None:
+        watch = self._dispatching.watch
+        while True:
+            await asyncio.sleep(REVIEW_S)
+            if name := next(iter(watch.footprints.unlocated), None):
+                footprint = watch.footprints.unlocated.pop(name)
+                with _sparing_alerts():
+                    watch.place_source(name, await asyncio.to_thread(source.locate, footprint))
 
     async def _watch_coverage(self) -> None:
         gaps, regions = self._state.gaps, RegionCells()
@@ -133,7 +146,7 @@ class Tenure:
         reader, position = self._reader(shard), self._position
         while True:
             excerpt = await reader.read(Query(position.numbers[shard], incidents=True))
-            while len(self._unsaved) >= MAX_UNSAVED:
+            while len(self._dispatching.deliveries) >= MAX_UNSAVED:
                 self._room.clear()
                 await self._room.wait()
             self._take(shard, excerpt)
@@ -151,30 +164,18 @@ class Tenure:
 
     def _take(self, shard: int, excerpt: Excerpt) -> None:
         for part in excerpt.parts:
-            self._deliver(self._state.dispatch(part.outcome, part.routes))
-            self._flights.take(part.outcome, part.routes)
+            self._dispatching.take(part.outcome, part.routes)
             self._passes.take(part.outcome)
-            self._watch.take(part.outcome, part.routes)
         self._moved |= excerpt.last > self._position.numbers[shard]
         self._position.numbers[shard] = excerpt.last
-        before = min(self._reached)
         self._reached[shard] = max(excerpt.watermark.issued, self._reached[shard])
         self._judged[shard] = max(excerpt.watermark.now, self._judged[shard])
         (self._behind.add if excerpt.more else self._behind.discard)(shard)
         self._took.set()
         if self.issued:
-            jams, moved = self._watch.look(self._state, self.issued, min(self._judged))
-            self._jams += jams
-            self._deliver(moved)
-        if (through := min(self._reached)) and (excerpt.parts or int(through) > int(before)):
-            behind_s, respites = through - min(self._judged), self._watch.respites
-            self._notices += self._state.review(through, behind_s, self.issued, respites)
-        if self._unsaved or self._notices or self._jams:
+            self._dispatching.review(self.issued, min(self._judged))
+        if self._dispatching.is_urgent:
             self._news.set()
-
-    def _deliver(self, deliveries: list[Delivery]) -> None:
-        self._unsaved += deliveries
-        self._flights.take_alerts(deliveries)
 
     async def _save(self, writer: Writer, time: float) -> None:
         while True:
@@ -189,19 +190,11 @@ class Tenure:
 
     async def _save_step(self, writer: Writer, time: float) -> None:
         # Nothing is awaited before the append, so state, position and alerts agree.
-        deliveries, self._unsaved = self._unsaved, []
-        notices, self._notices = self._notices, []
-        jams, self._jams = self._jams, []
-        state = None if (writer.last + 1) % CHECKPOINT_STEPS else self._state
-        seqs, notice_seqs = self._state.seqs, self._state.areas.seqs
-        step = Step(time, self._position, deliveries, seqs, state, notices, notice_seqs, jams)
-        step = replace(
-            step, gaps=self._gaps, gap_seqs=self._state.gaps.seqs, accounts=self._accounts
-        )
-        self._gaps, self._accounts = [], []
+        step = self._dispatching.step(time, self._position)
+        step, self._gaps = replace(step, gaps=self._gaps, gap_seqs=self._state.gaps.seqs), []
         self._moved = False
         self._news.clear()
         self._room.set()
-        await writer.append(encode_step(step))
-        for delivery in deliveries:
+        await writer.append(steps.encode(step, self._state, writer.last + 1))
+        for delivery in step.deliveries:
             _ALERTS.labels(delivery.alert.state).inc(not delivery.repeat)

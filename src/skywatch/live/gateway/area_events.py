@@ -9,18 +9,16 @@ from aiohttp import web
 from msgspec.structs import asdict, replace
 
 from skywatch.formats.alerts import AreaEvent
-from skywatch.live.delivery.flights import alerted
-from skywatch.live.delivery.manners import strays
 from skywatch.live.delivery.stories import Story, summarise
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, read_query
-from skywatch.live.gateway.history import Search, Window
 from skywatch.live.gateway.incidents import GEOJSON, dated, summary
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.maps import MAPS
 from skywatch.live.gateway.queue import Queue
 from skywatch.live.gateway.reports import forms
 from skywatch.live.gateway.reports.report import make_report
+from skywatch.live.gateway.searches import Search, Window
 
 EVENT = r"/v1/area-events/{area_event:area-[0-9a-f]{6}-[0-9]{1,10}}"
 
@@ -54,11 +52,12 @@ async def area_event(request: web.Request) -> web.Response:
     if request.match_info["geojson"]:
         return geojson.response(head, [_marked(gateway, operator, event), *incidents])
     async with gateway.patience():
-        account = await request.app[INDEX].ask(lambda history: history.account(event.area_event))
+        spells = await request.app[INDEX].ask(lambda history: history.spells_of(event.area_event))
         merged = await request.app[INDEX].ask(lambda history: history.merged_into(event.area_event))
     head["merged"] = [{"area_event": name} | gateway.marks.told(operator, name) for name in merged]
-    own = {each.aircraft for each in account.flights if each.no_fix and operator in each.operators}
-    head["no_fix_aircraft"] = sorted(own)
+    for effect in ("no_fix", "degraded"):
+        own = (each for each in spells if each.effect == effect and operator in each.operators)
+        head[f"{effect}_aircraft"] = sorted({each.aircraft for each in own})
     return json_response(head | _marked(gateway, operator, event) | {"incidents": incidents})
 
 
@@ -67,18 +66,13 @@ async def area_event(request: web.Request) -> web.Response:
 async def report(request: web.Request) -> web.Response:
     gateway, maps = request.app[GATEWAY], request.app[MAPS]
     operator = (await gateway.operator(request)).id
-    event, stories, _ = await _find(request, operator, request.match_info["area_event"])
+    event, *_ = await _find(request, operator, request.match_info["area_event"])
     while event.merged_into:  # its own report would say that the attack is over
-        event, stories, _ = await _find(request, operator, event.merged_into, is_heir=True)
+        event, *_ = await _find(request, operator, event.merged_into, is_heir=True)
     async with gateway.patience(), request.app[REPORTS].turn(operator):
         account = await request.app[INDEX].ask(lambda history: history.account(event.area_event))
-        # Of an event that an earlier release saved, there are only alerts.
-        for alert in (
-            each for story in stories for each in (story.opened, story.worst, story.latest)
-        ):
-            if event.state == "opened" or alert.last_suspect <= event.issued:
-                account.flights.append(replace(alerted(alert), operators=frozenset({operator})))
-        made = dated(gateway) | await maps.call(make_report, event, account, operator)
+        spells = await request.app[INDEX].ask(lambda history: history.spells_of(event.area_event))
+        made = dated(gateway) | await maps.call(make_report, event, spells, account, operator)
     if request.path.endswith(".csv"):
         return web.Response(text=await maps.call(forms.as_csv, made), content_type="text/csv")
     if request.match_info["geojson"]:
@@ -103,7 +97,7 @@ async def _find(
             raise web.HTTPNotFound(text="this operator was sent no such area event")
         state, now = gateway.alerts.state, gateway.node.now()
         if name in state.areas.events:
-            event = state.areas.describe(name, state.incidents(), now)
+            event = state.areas.describe(name, now)
         elif noticed := await index.ask(lambda history: history.event(name)):
             event = noticed
         else:  # it was saved as alerts/1, which has no notices
@@ -114,16 +108,14 @@ async def _find(
 def _marked(gateway: Gateway, operator: str, event: AreaEvent) -> dict[str, Any]:
     state, name = gateway.alerts.state, event.area_event
     going_on = state.areas.going_on(name)
-    members = [each for each in state.incidents() if each.latest.area_event == name]
-    own = {each.opened.incident for each in members if operator in each.operators}
     return asdict(event) | {
         **gateway.marks.told(operator, name, event.renewed),
         "announced": not going_on or operator in (going_on.told or ()),
-        "strays": sorted(own.intersection(strays(members))),
+        "strays": [],
     }
 
 
 def _current(gateway: Gateway, operator: str) -> dict[str, AreaEvent]:
     state, now = gateway.alerts.state, gateway.node.now()
-    names, stories = gateway.alerts.current_events(operator), state.incidents()
-    return {name: state.areas.describe(name, stories, now) for name in names}
+    names = gateway.alerts.current_events(operator)
+    return {name: state.areas.describe(name, now) for name in names}

@@ -761,7 +761,7 @@ components:
         source_lat: { type: [number, "null"], description: Of a 95% circle round the transmitter. }
         source_lon: { $ref: "#/components/schemas/Maybe" }
         source_radius_km: { $ref: "#/components/schemas/Maybe" }
-        renewal: { enum: [grew, moved, resumed, spoofs, null], description: Why it was last renewed. }
+        renewal: { enum: [grew, moved, resumed, spoofs, jams, null], description: Why it was last renewed. }
         spoofed_count: { type: [integer, "null"] }
         renewed: { type: [number, "null"], description: A mark from before this has lapsed. }
         strays: { type: array, items: { type: string }, description: Its current incidents that may be of another attack. Not in notices. }

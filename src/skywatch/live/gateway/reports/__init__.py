@@ -1,1 +1,1 @@
-"""An area event's report: what goes into it, where its source is, and its forms."""
+"""An area event's report: what goes into it, and its forms."""

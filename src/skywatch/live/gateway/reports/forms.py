@@ -10,6 +10,7 @@ from skywatch.live.gateway import geojson
 
 _ENDS = "first", "last"
 _OWN = "aircraft", "callsign", "no_fix", "spoofed", "since", "until", "lowest_ft", "highest_ft"
+_LATER = "degraded", "ending"  # these come last, so that the other columns keep their places
 _OF_ENDS = {f"{end}_{name}": (end, name) for end in _ENDS for name in Place.__struct_fields__}
 _TIMES = "since", "until", "first_time", "last_time"
 
@@ -17,7 +18,7 @@ _TIMES = "since", "until", "first_time", "last_time"
 def as_csv(report: dict[str, Any]) -> str:
     """A row for each flight. No cell can be a formula: a callsign has only letters and digits."""
     text = io.StringIO()
-    writer = csv.DictWriter(text, ["area_event", *_OWN, *_OF_ENDS], extrasaction="ignore")
+    writer = csv.DictWriter(text, ["area_event", *_OWN, *_OF_ENDS, *_LATER], extrasaction="ignore")
     writer.writeheader()
     for flight in report["flights"]:
         row = flight | {"area_event": report["event"]["area_event"]}
@@ -37,7 +38,7 @@ def as_geojson(report: dict[str, Any]) -> dict[str, Any]:
         spot = event["sent_to_lon"], event["sent_to_lat"]
         features.append(geojson.point(*spot, {"position": "sent_to"}))
     for flight in report["flights"]:
-        own = {name: flight[name] for name in _OWN}
+        own = {name: flight[name] for name in (*_OWN, *_LATER)}
         for end in _ENDS:
             at = flight[end] or dict.fromkeys(Place.__struct_fields__)
             features.append(geojson.point(at["lon"], at["lat"], own | at | {"position": end}))

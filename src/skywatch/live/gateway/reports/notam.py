@@ -19,8 +19,11 @@ def draft_notam(report: dict[str, Any]) -> str:
     is_over = event["state"] == "ended" and not event["unheard"]
     is_jamming = event["kind"] == "jamming"
     end = _time(report["until"] + 59) if is_over else f"{_time(event['issued'] + ESTIMATED_S)} EST"
+    is_degraded = bool(event["degraded_count"])
+    is_lost = is_jamming and bool(event["no_fix_count"] or not is_degraded)
     kinds = ["JAMMING"] * is_jamming + ["SPOOFING"] * bool(event["incident_count"])
-    effects = ["LOSS OF"] * is_jamming + ["FALSE"] * bool(event["incident_count"])
+    effects = ["LOSS OF"] * is_lost + ["DEGRADED"] * is_degraded
+    effects += ["FALSE"] * bool(event["incident_count"])
     levels = ""
     if report["lowest_ft"] is not None:
         lowest, highest = (

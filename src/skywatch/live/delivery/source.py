@@ -14,7 +14,7 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.formats.reports import Footprint
-from skywatch.live.delivery.areas import REACH_KM
+from skywatch.live.delivery.crowds import REACH_KM
 from skywatch.live.delivery.stories import circle, compass, place_of, points
 
 INDEPENDENT_AIRCRAFT: Final = 25.0
@@ -30,14 +30,14 @@ _GRID = np.sinh(np.linspace(-3.5, 3.5, 51)) / np.sinh(3.5)  # finest in the midd
 _STRAYS = 0.002  # of the aircraft out of reach, which are in the event all the same
 
 
-class Source(NamedTuple):
+class Region(NamedTuple):
     lat: float
     lon: float
     radius_km: float  # within which it is 95% likely to be, beamed or not
     all_round_radius_km: float  # the same, if it is known not to be beamed
 
 
-def locate(footprint: Footprint) -> Source:
+def locate(footprint: Footprint) -> Region:
     lat, lon, struck_km = circle(points(footprint.struck))
     middle = points([(lat, lon)])
     axes = np.concatenate(compass(middle))
@@ -65,7 +65,7 @@ def locate(footprint: Footprint) -> Source:
     )
     lat, lon = place_of(middle[0] + np.array([mean.real, mean.imag]) @ axes)
     radii_km = math.ceil(max(all_round_km, beamed_km)), math.ceil(all_round_km)
-    return Source(round(lat, 2), round(lon, 2), *map(float, radii_km))
+    return Region(round(lat, 2), round(lon, 2), *map(float, radii_km))
 
 
 def _counts(sources: Array, aircraft: Array) -> Array:

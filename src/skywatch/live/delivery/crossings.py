@@ -1,0 +1,115 @@
+"""What shows that a source has stopped: aircraft that cross its area unharmed.
+
+Hearing no victim shows nothing, since the receivers there may have gone. The evidence is a running
+sum, in victims that have recovered there. Each new victim takes from it. It must outweigh those
+that are still affected there, and those that fell silent.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.live.delivery.crowds import BURST_S
+from skywatch.live.delivery.grouping import FEWEST, HEARD_WITHIN_KM, Area, Source
+from skywatch.live.delivery.scene import Scene
+from skywatch.live.delivery.stories import length
+
+PER_VICTIM: Final = 3.0
+"""Taken by a new victim. That is more than it can have added by coming, and add by leaving."""
+
+_PER_STRANGER = 0.7  # times the share that is struck, since it may be one that is spared anyway
+_PER_AFFECTED, _PER_SILENT = 1.5, 0.5  # needed for each victim that has not left
+_NARROWEST_KM, _LEFT_KM = 25.0, 100.0  # the least radius; and how far beyond it a victim has left
+_CROSSING_S = 600.0  # an aircraft that fell silent earlier would have left the area anyway
+_REMEMBERED_S = 3600.0
+
+
+class Reading(NamedTuple):
+    affected: Array  # a row for each aircraft that is affected, and has not left the area
+    share: float
+    unharmed: float
+    is_calm: bool
+    released: float  # when the last of those recovered that are evidence, or 0
+
+
+class Crossings:
+    """Of one event. It counts none that were in the area when it was made."""
+
+    def __init__(self, credited: set[str]) -> None:
+        """`credited` has the keys of the spells whose recoveries an earlier dispatcher counted."""
+        self._counted: dict[int, float] = {}  # when each stranger was last in the area
+        self._radius_km, self._released = 0.0, 0.0
+        self._credited = {*credited}
+
+    def read(self, scene: Scene, source: Source) -> Reading:
+        news, members, area = source.news, source.members, source.area
+        area = area._replace(radius_km=max(area.radius_km, _NARROWEST_KM))
+        away_km = length(scene.present[members] - area.middle)
+        is_known = np.isfinite(scene.last_placed[members])
+        is_there = np.where(is_known, away_km <= area.radius_km + _LEFT_KM, True)
+        is_there &= scene.is_tracked[members] | (
+            length(scene.heard[members] - area.middle) <= area.radius_km + 1.5 * HEARD_WITHIN_KM
+        )
+        there, inside = members[is_there], self._exposed_inside(scene, members, area)
+        affected, share = scene.one_each(there[scene.goes_on[there]]), news.share
+        if news.unharmed < 1 and scene.is_counted and len(affected):
+            struck = (length(scene.present[affected] - area.middle) <= area.radius_km).sum()
+            share = round(float((struck + 1) / (struck + len(inside) + 2)), 2)
+        unharmed = news.unharmed + self._recoveries(scene, there, area)
+        unharmed += _PER_STRANGER * share * self._strangers(scene, members, inside, area)
+        needed = _PER_AFFECTED * len(affected) + _PER_SILENT * _silent(scene, there)
+        victims = news.summary.aircraft_count or FEWEST
+        is_calm = unharmed >= max(needed, min(FEWEST, 2 * victims / 3))
+        return Reading(affected, share, round(unharmed, 2), is_calm, self._released)
+
+    def _recoveries(self, scene: Scene, there: Array, area: Area) -> int:
+        """Counts the new ones that did not just fly out: they were no further out, or not alone."""
+        rows = there[scene.has_recovered[there] & scene.is_witnessed[there]]
+        keys = [scene.spells[row].key for row in rows.tolist()]
+        self._credited.intersection_update(keys)
+        then_km, now_km = (length(at[rows] - area.middle) for at in (scene.struck, scene.present))
+        is_deeper = scene.is_placed[rows] & scene.is_tracked[rows] & (now_km <= then_km)
+        times = np.sort(scene.last_seen[scene.one_each(rows)])
+        earliest, latest = scene.last_seen[rows] - BURST_S, scene.last_seen[rows] + BURST_S
+        is_with_others = times.searchsorted(latest, "right") - times.searchsorted(earliest) > 1
+        is_new = np.array([key not in self._credited for key in keys], bool)
+        is_new &= is_deeper | is_with_others
+        self._credited.update(key for key, new in zip(keys, is_new.tolist(), strict=True) if new)
+        self._released = float(scene.last_seen[rows[is_new]].max(initial=self._released))
+        return len(np.unique(scene.aircraft[rows[is_new]]))
+
+    def _strangers(self, scene: Scene, members: Array, inside: Array, area: Area) -> int:
+        """Counts the new ones that have come through its middle, or as near as they will."""
+        if not scene.is_counted:
+            return 0
+        census, counted = scene.census, self._counted
+        outwards = np.einsum("ij,ij->i", census.places[inside] - area.middle, census.km_s[inside])
+        addresses = census.aircraft[inside]
+        is_new = ~np.isin(addresses, [*counted])
+        is_first = area.radius_km > 1.1 * self._radius_km  # these have not come: it has grown
+        has_crossed = is_new & (outwards >= 0)
+        counted |= dict.fromkeys(addresses[~is_new | has_crossed | is_first].tolist(), scene.judged)
+        self._counted = {a: t for a, t in counted.items() if t > scene.judged - _REMEMBERED_S}
+        if is_first:
+            self._radius_km = area.radius_km
+            return 0
+        victims = scene.aircraft[members[scene.has_recovered[members]]]
+        return int((has_crossed & ~np.isin(addresses, victims)).sum())
+
+    @staticmethod
+    def _exposed_inside(scene: Scene, members: Array, area: Area) -> Array:
+        exposed = scene.exposed(members)
+        return np.asarray(
+            exposed[length(scene.census.places[exposed] - area.middle) <= area.radius_km]
+        )
+
+
+def _silent(scene: Scene, there: Array) -> int:
+    """Counts the victims that are no longer heard, and were not heard to recover."""
+    newest = scene.one_each(there[::-1])
+    rows = newest[
+        ~scene.has_recovered[newest] & (scene.last_seen[newest] > scene.judged - _CROSSING_S)
+    ]
+    is_heard = np.isin(scene.aircraft[rows], scene.aircraft[scene.goes_on])
+    return int((~is_heard & ~np.isin(scene.aircraft[rows], scene.census.aircraft)).sum())

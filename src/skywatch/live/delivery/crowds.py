@@ -1,0 +1,105 @@
+"""Finds spells that are too many, too close and too alike to be chance.
+
+Chance allows each aircraft a spell of its own once an hour, and 15% of all to be in one at any
+time. journal/spells-and-events.md has the figures behind the test.
+"""
+
+from collections.abc import Iterator
+from typing import Final
+
+import numpy as np
+import scipy  # its parts load when first used, which spares the nodes that only read alerts
+
+from skywatch.base.jit import Array
+from skywatch.live.delivery.scene import Scene
+from skywatch.live.delivery.stories import length
+
+OPENING_CHANCE: Final = 1e-5
+SPELLS_PER_S: Final = 1 / 3600
+STEADY_SHARE: Final = 0.15
+LEAST_SHARE: Final = 0.1
+"""Of the aircraft in a circle. Fewer are no event, however unlikely, unless their spoofs agree."""
+REACH_KM: Final = 400.0
+"""The radio horizon of an airliner."""
+BURST_S: Final = 5.0
+
+_WITHIN_S = np.array([3.0, 15.0, 60.0, 180.0])  # of one another, that several may have begun
+_CHANCES = 2 * SPELLS_PER_S * np.append(3.0 / np.array([1000, 100, 16, 4]), _WITHIN_S)
+_SPOOFS_PER_HOUR = 0.4  # unless the sky shows more; lone spoofs are rarer than lost fixes
+_TROUBLED = 8.0  # chance is up to this many times likelier, if the rest of the sky shows that
+_NARROWEST_KM = 15.0  # a formation is not alone in its circle
+_HEARD_BLUR_KM = 50.0  # the middle of several hearers scatters less than one hearer does
+_UNHEARD_BLUR_KM = 300.0  # as far as an aircraft may be from its receivers
+
+
+def crowd_around(scene: Scene, seed: int, free: Array) -> Array:
+    """Returns the rows of the least likely crowd round this spell, or none if it may be chance.
+
+    `free` masks the spells that may be part of it.
+    """
+    found = min(_trials(scene, seed, free), key=lambda each: each[0], default=(1.0, free))
+    return found[1] if found[0] < OPENING_CHANCE else np.zeros(0, int)
+
+
+def forerunners(scene: Scene, middle: Array, radius_km: float, since: float) -> Array:
+    """Masks the spells that began so near a circle, and so soon before, that chance gives none."""
+    struck_km = length(scene.struck - middle)
+    every_km = np.sort(np.append(struck_km, length(scene.census.places[scene.spared] - middle)))
+    as_near = every_km.searchsorted(np.maximum(struck_km, radius_km), "right")
+    return np.asarray(scene.is_news & (as_near * (since - scene.since) * SPELLS_PER_S < 1))
+
+
+def _trials(scene: Scene, seed: int, free: Array) -> Iterator[tuple[float, Array]]:
+    census, spared = scene.census, scene.spared
+    free = free & scene.is_witnessed & (scene.is_spoofed | scene.is_counted)
+    if not free[seed]:
+        return
+    if scene.is_news[seed]:
+        circles = _Circles(
+            scene, seed, scene.struck, length(census.places[spared] - scene.struck[seed])
+        )
+        apart_s = np.maximum(abs(scene.since - scene.since[seed]), _WITHIN_S[0])
+        chances = 2 * SPELLS_PER_S * apart_s
+        if scene.is_spoofed[seed]:
+            rarity = max(_SPOOFS_PER_HOUR, scene.lone_spoofs_per_hour) / (3600 * SPELLS_PER_S)
+            chances *= np.where(scene.is_spoofed, rarity * scene.falsehoods.chances(seed), 1.0)
+        for chance in _CHANCES if scene.is_spoofed[seed] else _CHANCES[-len(_WITHIN_S) :]:
+            yield circles.densest(free & scene.is_news & (chances <= 1.001 * chance), chance)
+    if not scene.is_counted:
+        return
+    free &= scene.goes_on
+    if (is_known := scene.is_placed | scene.is_tracked)[seed]:
+        others_km = length(census.places[spared] - scene.present[seed])
+        yield _Circles(scene, seed, scene.present, others_km).densest(free & is_known, STEADY_SHARE)
+    # Receivers crowd in towns, so those that are only heard are set against where others are heard.
+    heard_km = length(census.heard[spared] - scene.heard[seed]) - _HEARD_BLUR_KM
+    unheard_km = length(census.places[spared] - scene.heard[seed]) - _UNHEARD_BLUR_KM
+    others_km = np.where(np.isnan(heard_km), unheard_km, heard_km)
+    yield _Circles(scene, seed, scene.heard, others_km).densest(free, STEADY_SHARE)
+
+
+class _Circles:
+    """Those round one spell. `spared_km` says how far from it each spared aircraft is."""
+
+    def __init__(self, scene: Scene, seed: int, places: Array, spared_km: Array) -> None:
+        self._scene, self._seed = scene, seed
+        self._away_km = np.maximum(length(places - places[seed]), _NARROWEST_KM)
+        self._away_km[seed] = 0.0
+        self._spared_km = np.sort(spared_km[spared_km <= REACH_KM])
+
+    def densest(self, chosen: Array, chance: float) -> tuple[float, Array]:
+        """Returns how likely the densest is, if each aircraft has this chance, and its rows."""
+        chosen[self._seed] = True
+        rows = np.flatnonzero(chosen & (self._away_km <= REACH_KM))
+        rows = rows[np.argsort(self._away_km[rows], kind="stable")]
+        away_km = self._away_km[self._scene.one_each(rows)]
+        struck = np.arange(1, len(away_km) + 1)
+        every = struck + self._spared_km.searchsorted(away_km, "right")
+        # The one in the middle was picked for being struck, so it is left out of the sum.
+        elsewhere = len(self._scene.one_each(np.flatnonzero(chosen))) - struck
+        seen = elsewhere / np.maximum(elsewhere + len(self._scene.spared) - (every - struck), 1)
+        usual = np.clip(seen, chance, min(_TROUBLED * chance, 2 * STEADY_SHARE))
+        chances = np.append(1.0, scipy.special.bdtrc(struck[1:] - 2, every[1:] - 1, usual[1:]))
+        chances[struck < np.maximum(min(LEAST_SHARE, 60 * chance), 2 * usual) * every] = 1.0
+        widest_km = away_km[len(away_km) - 1 - np.argmin(chances[::-1])]
+        return float(chances.min()), rows[self._away_km[rows] <= widest_km]

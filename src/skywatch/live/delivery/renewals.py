@@ -1,0 +1,51 @@
+"""When an area event has changed so much that a person who has marked it should look again."""
+
+from typing import Literal, TypeAlias
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.formats.alerts import Extent
+from skywatch.live.delivery.crowds import BURST_S
+from skywatch.live.delivery.grouping import FEWEST, RIPE_S, SAME_STROKE_S, UNLIKE_ODDS, Area, Source
+from skywatch.live.delivery.scene import Scene
+
+Renewal: TypeAlias = Literal["grew", "moved", "resumed", "spoofs", "jams"]
+
+_FEWEST, _NARROWEST_KM = 5, 50.0  # a smaller event may double or move by chance
+
+
+def renewal_by(scene: Scene, source: Source, joining: Array) -> Renewal | None:
+    """Returns what these new members change, of all but its size. It does not have them yet."""
+    news, spoofed = source.news, joining[scene.is_spoofed[joining]]
+    if len(spoofed) and news.summary.spoofed_count == 0:
+        return "spoofs"
+    began = float(scene.since[joining].max())
+    if began <= news.marked_at.time + SAME_STROKE_S:
+        return None
+    has_lost_fix = any(scene.spells[row].effect == "no_fix" for row in joining.tolist())
+    if has_lost_fix and news.summary.kind == "spoofing":
+        return "jams"
+    if len(spoofed) and np.median(scene.falsehoods.odds(spoofed, source.members)) < UNLIKE_ODDS:
+        return "spoofs"
+    was_calm = news.calm and began > news.calm + 2 * RIPE_S
+    return "resumed" if was_calm or _strikes_anew(scene, source.members, joining) else None
+
+
+def renewal_of(before: Extent, now: Extent) -> Renewal | None:
+    """Aircraft come and go, and are found late. So to double, its area must double too."""
+    radius_km = max(before.radius_km, _NARROWEST_KM)
+    if now.aircraft >= 2 * max(before.aircraft, _FEWEST) and now.radius_km**2 >= 2 * radius_km**2:
+        return "grew"
+    apart_km = Area(before.lat, before.lon, 0.0).apart_km(Area(now.lat, now.lon, 0.0))
+    return "moved" if apart_km > radius_km else None
+
+
+def _strikes_anew(scene: Scene, members: Array, joining: Array) -> bool:
+    """Whether it has struck several at once, after most of its victims were gone."""
+    rows, since = np.append(members, joining), scene.since[joining].max() - 2 * BURST_S
+    earlier = rows[scene.since[rows] < since]
+    newest = scene.one_each(earlier[::-1])
+    left = int((scene.last_seen[newest] >= since).sum())
+    struck = scene.one_each(rows[(scene.since[rows] >= since) & scene.is_news[rows]])
+    return len(struck) >= max(FEWEST + 1, left) and len(newest) >= max(2 * left, 1)

@@ -1,0 +1,151 @@
+"""The spells and the spared traffic at one moment, as columns. Places are `points`."""
+
+import math
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.core.engine.sequencing.position.cpr import FOOT_M
+from skywatch.core.physics import FASTEST_M_S
+from skywatch.live.delivery.falsehoods import Falsehoods
+from skywatch.live.delivery.spells import QUIET_S, UNHEARD_S, Followed
+from skywatch.live.delivery.stories import length, points
+from skywatch.live.delivery.traffic import COUNTED_S, Census
+
+_TRACKED_S: Final = 30.0
+_LATELY_S: Final = 180.0
+_NOWHERE: Final = (math.nan,) * 4
+
+
+class Scene:
+    """Its arrays are by spell, but for those of `census`, and `spared`, which picks among those."""
+
+    def __init__(
+        self, followed: Sequence[Followed], census: Census, judged: float, is_counted: bool
+    ) -> None:
+        """Unless the traffic `is_counted`, the census may lack some of it."""
+        self.followed, self.census, self.judged = followed, census, judged
+        self.spells = spells = [each.spell for each in followed]
+        self.is_counted = is_counted
+        self.aircraft = np.array([int(each.aircraft, 16) for each in spells], np.int64)
+        self.since = np.array([each.since for each in spells])
+        self.last_seen = np.array([each.last_seen for each in spells])
+        self.is_spoofed = np.array([each.effect == "spoofed" for each in spells], bool)
+        self.has_recovered = np.array([each.ending == "recovered" for each in spells], bool)
+        self.is_witnessed = np.array([each.witnessed for each in spells], bool)
+        self.seen_to_begin = np.array([each.seen_to_begin for each in spells], bool)
+        stands_s = np.where(self.is_spoofed, UNHEARD_S, QUIET_S)
+        self.is_open = np.array([not each.ending for each in spells], bool)
+        self.goes_on = self.is_open & (self.last_seen >= judged - stands_s)
+        self.events = np.array([each.area_event or "" for each in spells], object)
+
+    def narrowed(self, rows: Array, newer: Sequence[Followed]) -> "Scene":
+        """Returns a scene of only these rows, and then these newer spells."""
+        followed = [*(self.followed[row] for row in rows.tolist()), *newer]
+        scene = Scene(followed, self.census, self.judged, self.is_counted)
+        scene.lone_spoofs_per_hour = self.lone_spoofs_per_hour
+        return scene
+
+    def members(self, name: str) -> Array:
+        return np.flatnonzero(self.events == name)
+
+    @cached_property
+    def is_news(self) -> Array:
+        """Whether each one's beginning is evidence, as a flickering receiver's is not."""
+        is_repeated = np.array([each.is_repeated for each in self.followed], bool)
+        return np.asarray(self.is_witnessed & self.seen_to_begin & ~is_repeated)
+
+    @cached_property
+    def is_placed(self) -> Array:
+        return np.isfinite(self._strikes[:, 0])
+
+    @cached_property
+    def struck(self) -> Array:
+        """Where each began, or else where it was heard then."""
+        heard = points(np.reshape([each.heard for each in self.spells], (-1, 2)))
+        return np.where(self.is_placed[:, None], points(self._strikes[:, :2]), heard)
+
+    @cached_property
+    def altitude_m(self) -> Array:
+        """As each began, or NaN."""
+        return np.asarray(FOOT_M * self._strikes[:, 3])
+
+    @cached_property
+    def heard(self) -> Array:
+        return points(np.reshape([each.heard for each in self.followed], (-1, 2)))
+
+    @cached_property
+    def last_placed(self) -> Array:
+        """When, or NaN."""
+        return self._lasts[:, 2]
+
+    @cached_property
+    def is_tracked(self) -> Array:
+        return np.asarray(self.last_placed >= self.last_seen - _TRACKED_S)
+
+    @cached_property
+    def present(self) -> Array:
+        """Where each was last seen: by its track, or by its course if its hearers bear that out."""
+        lasts, courses = self._lasts, np.reshape([each.course for each in self.followed], (-1, 2))
+        last = points(lasts[:, :2])
+        km_s = np.nan_to_num(points(lasts[:, :2] + courses) - last)
+        flown_s = self.last_seen - self.last_placed
+        flown = km_s * (flown_s * (1000 * length(km_s) < FASTEST_M_S))[:, None]
+        is_borne_out = length(self.heard - last - flown) <= length(self.heard - last)
+        reckoned = last + flown * (is_borne_out & ~self.is_tracked)[:, None]
+        return np.where(np.isnan(reckoned), self.heard, reckoned)
+
+    @cached_property
+    def affected(self) -> Array:
+        """A row for each aircraft that two receivers hear under some effect."""
+        return self.one_each(np.flatnonzero(self.goes_on & self.is_witnessed))
+
+    @cached_property
+    def spared(self) -> Array:
+        return np.flatnonzero(~np.isin(self.census.aircraft, self.aircraft[self.goes_on]))
+
+    @cached_property
+    def lone_spoofs_per_hour(self) -> float:
+        """For each aircraft, of late. It is far under one, unless there are many small spoofers."""
+        is_lone = self.is_spoofed & (self.events == "") & (self.since > self.judged - _LATELY_S)
+        is_lone &= self.since < self.judged - 30  # the newest may yet join an event
+        hours = len(self.census.aircraft) * _LATELY_S / 3600
+        return max(float(is_lone.sum()) - 2, 0.0) / hours if hours else 0.0
+
+    @cached_property
+    def falsehoods(self) -> Falsehoods:
+        return Falsehoods([each.alert for each in self.followed])
+
+    def one_each(self, rows: Array) -> Array:
+        """Of these rows, each aircraft's first."""
+        return np.asarray(rows[np.sort(np.unique(self.aircraft[rows], return_index=True)[1])])
+
+    def exposed(self, rows: Array) -> Array:
+        """The spared aircraft that would have shown the effect of whatever struck these rows.
+
+        Lower ones may be under its horizon, and a small spoof shows only where claims are checked.
+        One that missed the last count may have been struck since.
+        """
+        census = self.census
+        spared = self.spared[census.time[self.spared] >= census.time.max(initial=0) - COUNTED_S]
+        if len(known_m := self.altitude_m[rows][np.isfinite(self.altitude_m[rows])]):
+            lowest_m = 0.8 * np.sort(known_m)[len(known_m) // 4]
+            spared = spared[~(census.altitude_m[spared] < lowest_m)]
+        is_spoofing = 2 * self.is_spoofed[rows].sum() > len(rows)
+        is_subtle = is_spoofing and 2 * self.falsehoods.is_small[rows].sum() > len(rows)
+        return np.asarray(spared[census.is_clean[spared]] if is_subtle else spared)
+
+    @cached_property
+    def _strikes(self) -> Array:
+        places = (each.struck for each in self.spells)
+        rows = [(at.lat, at.lon, at.time, at.altitude_ft) if at else _NOWHERE for at in places]
+        return np.array(rows, float).reshape(-1, 4)
+
+    @cached_property
+    def _lasts(self) -> Array:
+        places = (each.last for each in self.spells)
+        rows = [(at.lat, at.lon, at.time) if at else _NOWHERE[:3] for at in places]
+        return np.array(rows, float).reshape(-1, 3)

@@ -1,0 +1,72 @@
+"""The aircraft that have a fix, from the census that each shard takes every few seconds.
+
+None of this is saved: a successor listens for a while.
+"""
+
+import math
+from collections import deque
+from typing import Final
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.base.records import join
+from skywatch.core.engine.outcome import FIXED, Outcome
+from skywatch.core.engine.tracking.no_fix import STANDS_S
+from skywatch.core.engine.tracking.tracker import CENSUS_S
+from skywatch.live.delivery.stories import points
+
+COUNTED_S: Final = CENSUS_S + 1.0
+"""Every aircraft that is well heard is counted within this."""
+STALLED_S: Final = 30.0
+"""A shard that is further behind than this is done without."""
+
+
+class Census:
+    """Each aircraft that has been counted of late, in the order of their addresses."""
+
+    def __init__(self, counts: list[tuple[float, Array]]) -> None:
+        rows = join([each for _, each in reversed(counts)], FIXED)
+        times = np.repeat([time for time, _ in reversed(counts)], [len(e) for _, e in counts[::-1]])
+        order = np.argsort(rows["aircraft"], kind="stable")
+        self.aircraft, firsts, counted = np.unique(
+            rows["aircraft"][order], return_index=True, return_counts=True
+        )
+        new, old = order[firsts], order[firsts + counted - 1]
+        self.time, newest = times[new], rows.take(new)
+        self.places = _points(newest["lat"], newest["lon"])
+        flown = self.places - _points(rows["lat"][old], rows["lon"][old])
+        self.km_s = flown / np.maximum(self.time - times[old], 1.0)[:, None]
+        self.altitude_m = np.where(newest["altitude_m"] == 0, np.nan, newest["altitude_m"])
+        self.is_clean = newest["clean"] | (newest["heard_lat"] == 0)  # earlier engines did not say
+        heard = _points(newest["heard_lat"], newest["heard_lon"])
+        self.heard = np.where(newest["heard_lat"][:, None] == 0, np.nan, heard)
+
+
+class Traffic:
+    def __init__(self) -> None:
+        self._counts: deque[tuple[float, Array]] = deque()  # FIXED rows, and when they were issued
+        self._began = math.inf
+        self._census: Census | None = None
+
+    def take(self, outcome: Outcome) -> None:
+        self._began = min(self._began, outcome.issued)
+        if len(outcome.fixed):
+            self._counts.append((outcome.issued, outcome.fixed))
+            self._census = None
+
+    def has_counted_all(self, now: float) -> bool:
+        self._began = min(self._began, now)
+        return now >= self._began + COUNTED_S
+
+    def census(self, judged: float) -> Census:
+        # Those with a fix must lapse last, or receivers that fall silent would leave only the rest.
+        while self._counts and self._counts[0][0] < judged - STANDS_S - COUNTED_S:
+            self._counts.popleft()
+            self._census = None
+        self._census = self._census or Census([*self._counts])
+        return self._census
+
+
+def _points(lat: Array, lon: Array) -> Array:
+    return points(np.column_stack([lat, lon]))

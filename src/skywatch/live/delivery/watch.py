@@ -1,0 +1,282 @@
+"""Opens area events, gives them their spells, keeps them up to date, and ends them."""
+
+import math
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from skywatch.base.jit import Array
+from skywatch.formats.alerts import AreaEvent, EventNews, Extent, Notice
+from skywatch.formats.spells import Spell
+from skywatch.live.delivery import grouping
+from skywatch.live.delivery.crossings import PER_VICTIM, Crossings
+from skywatch.live.delivery.crowds import BURST_S
+from skywatch.live.delivery.dispatch import Dispatcher
+from skywatch.live.delivery.footprints import Footprints
+from skywatch.live.delivery.grouping import RIPE_S, SAME_STROKE_S, Source
+from skywatch.live.delivery.renewals import Renewal, renewal_by, renewal_of
+from skywatch.live.delivery.scene import Scene
+from skywatch.live.delivery.source import Region
+from skywatch.live.delivery.spells import Followed
+from skywatch.live.delivery.stories import Story, falsehood
+
+_RETELL_S = 5.0  # an event that goes on unchanged is saved this often
+_GLANCED = 32  # of an event's members, to judge a newcomer by
+_SEEDS, _LONE_TESTS = 12, 32  # the most spells that are tried in one look, for a crowd and alone
+
+
+class Watch:
+    """It changes the state's events and the spells, and keeps what must be saved of that."""
+
+    def __init__(self, state: Dispatcher) -> None:
+        self._areas, self._story = state.areas, state.find
+        self._recovered = {key for key, each in state.spells.items() if each.ending == "recovered"}
+        self.news: list[EventNews] = []
+        self.notices: list[Notice] = []
+        self.joined: list[Spell] = []  # whose event has changed
+        self.footprints = Footprints()
+        self._scene: Scene | None = None  # the last that was grouped
+        self._crossings: dict[str, Crossings] = {}
+        self._tried: dict[str, float] = {}  # when each spell that is in no event was last tested
+
+    def group(self, scene: Scene, now: float) -> None:
+        """Crowds come first, or a known event would take a new one's spells singly."""
+        self._scene = scene
+        promised = np.array([each.promised or "" for each in scene.followed], object)
+        for owner in self._sources(scene):
+            is_own = (promised == owner.news.summary.area_event) & (scene.events == "")
+            if is_own.any():
+                self._join(scene, owner, np.flatnonzero(is_own), now)
+        due = self._due(scene, now)
+        for seed in due[:_SEEDS].tolist():
+            self._tried[scene.spells[seed].key] = now
+            if len(crowd := grouping.find_crowd(scene, seed, scene.events == "")):
+                source = grouping.source_of(scene, crowd, sources := self._sources(scene))
+                if source or not grouping.is_early(scene, crowd, sources, now):
+                    self._join(scene, source or self._found(scene, crowd, seed, now), crowd, now)
+        sources, nearest = self._sources(scene), dict[int, tuple[float, int]]()
+        for number, source in enumerate(sources):
+            rows, doubts = grouping.candidates(scene, source, scene.events == "", now)
+            for row, doubt in zip(rows.tolist(), doubts.tolist(), strict=True):
+                nearest[row] = min(nearest.get(row, (math.inf, 0)), (doubt, number))
+        for number, source in enumerate(sources):
+            rows = np.array([row for row, (_, own) in nearest.items() if own == number], int)
+            if len(
+                rows := grouping.explained(scene, source, rows, np.isin(rows, due[:_LONE_TESTS]))
+            ):
+                self._join(scene, source, rows, now)
+
+    def promise(self, alone: list[Followed], now: float) -> None:
+        """Find the events of these spoofed spells, if they are plain, without a whole scene."""
+        if not (last := self._scene):
+            return
+        for source in self._sources(last):
+            members = source.members[last.is_spoofed[source.members]][-_GLANCED:]
+            scene = last.narrowed(members, alone)
+            rows = np.arange(len(scene.spells))
+            is_free = (rows >= len(members)) & [not each.promised for each in scene.followed]
+            found, _ = grouping.candidates(
+                scene, Source(source.news, rows[: len(members)]), is_free, now
+            )
+            for row in found.tolist():
+                scene.followed[row].promised = source.news.summary.area_event
+
+    def review(self, scene: Scene, now: float, judged: float) -> None:
+        """Every shard has judged what was sent by `judged`."""
+        self._merge(scene, now)
+        for source in self._sources(scene):
+            name = self._read(scene, source, now).summary.area_event
+            if (event := self._areas.events[name]).is_over(judged, self._is_cleared(scene, source)):
+                self._end(name, now)
+            elif event.is_due(now):
+                self.notices += self._areas.announce(name, now)
+
+    def end_all(self, scene: Scene, now: float) -> None:
+        for source in self._sources(scene):
+            news = self._read(scene, source, now, is_last=True)
+            self._end(news.summary.area_event, now)
+
+    def place_source(self, name: str, found: Region) -> None:
+        if event := self._areas.going_on(name):
+            where = {f"source_{each}": getattr(found, each) for each in grouping.Area._fields}
+            self._tell(event.news, where)
+
+    def _end(self, name: str, now: float) -> None:
+        self._crossings.pop(name, None)
+        self.footprints.forget(name)
+        self.notices += self._areas.end(name, now)
+
+    def _sources(self, scene: Scene) -> list[Source]:
+        events = self._areas.events.items()
+        return [Source(each.news, scene.members(name)) for name, each in events if not each.ended]
+
+    def _due(self, scene: Scene, now: float) -> Array:
+        """Spells in no event, most urgent first. Each has its turn less often as it grows old."""
+        is_ripe = scene.is_spoofed | (now >= scene.since + RIPE_S) & scene.is_counted
+        rows = np.flatnonzero((scene.events == "") & is_ripe & scene.is_open)
+        keys = [scene.spells[row].key for row in rows.tolist()]
+        self._tried = {key: self._tried.get(key, 0.0) for key in keys}
+        waited_s = now - np.array([*self._tried.values()])
+        urgency = waited_s / np.maximum(now - scene.since[rows], 1.0)
+        order = np.argsort(-urgency, kind="stable")
+        return np.asarray(rows[order[urgency[order] > 0.1]])
+
+    def _found(self, scene: Scene, crowd: Array, seed: int, now: float) -> Source:
+        """Returns a new event, which has no members yet."""
+        area, since = grouping.area_of(scene, crowd), float(scene.since[crowd].min())
+        summary = AreaEvent(
+            area_event=f"area-{scene.spells[seed].aircraft}-{int(now)}",
+            state="opened",
+            issued=now,
+            spoofed_from=since,
+            spoofed_until=since,
+            incident_count=0,
+            struck_lat=area.lat,
+            struck_lon=area.lon,
+            struck_radius_km=area.radius_km,
+        )
+        self._areas.take(news := EventNews(summary=summary, marked_at=Extent(now, 0, *area)))
+        return Source(news, crowd[:0])
+
+    def _join(
+        self, scene: Scene, source: Source, rows: Array, now: float, heir_of: str | None = None
+    ) -> None:
+        news, summary = source.news, source.news.summary
+        renewal = renewal_by(scene, source, rows) if len(rows) and not heir_of else None
+        spells = [scene.spells[row] for row in rows.tolist()]
+        incidents = {each.incident for each in spells if each.incident}
+        incidents -= {scene.spells[row].incident for row in source.members.tolist()}
+        gained: dict[str, set[str]] = {}
+        for spell in spells:
+            spell.area_event = summary.area_event
+            gained.setdefault(spell.effect, set()).add(spell.aircraft)
+        scene.events[rows] = summary.area_event
+        self.joined += spells
+        changes: dict[str, Any] = {
+            "issued": now,
+            "spoofed_from": float(scene.since[rows].min(initial=summary.spoofed_from)),
+            "spoofed_until": float(scene.since[rows].max(initial=summary.spoofed_until)),
+            "incident_count": summary.incident_count + len(incidents),
+        }
+        if heir_of:
+            other = self._areas.events[heir_of]
+            gained, told = other.aircraft, other.summary
+            changes["spoofed_from"] = min(summary.spoofed_from, told.spoofed_from)
+            changes["incident_count"] = summary.incident_count + told.incident_count
+            news = replace(news, operators=news.operators | other.news.operators)
+            renewal = "grew" if other.told else None  # its mark was not made for the other
+        members = np.union1d(source.members, rows)
+        if len(members):
+            changes |= _placed(grouping.area_of(scene, members))
+        unharmed = 0.0 if news.calm else max(news.unharmed - PER_VICTIM * len(rows), 0.0)
+        news = self._tell(replace(news, unharmed=unharmed, calm=None), changes, gained)
+        affected = len(scene.one_each(members[scene.goes_on[members]]))
+        extent = Extent(now, affected, *Source(news, members).area)
+        if scene.since[rows].min(initial=now) <= news.marked_at.time + SAME_STROKE_S:
+            news = replace(news, marked_at=replace(extent, time=news.marked_at.time))
+        if renewal := renewal or renewal_of(news.marked_at, extent):
+            news = replace(news, marked_at=extent)
+        self._tell(news, self._renewed(summary.area_event, renewal, now))
+
+    def _renewed(self, name: str, renewal: Renewal | None, now: float) -> dict[str, Any]:
+        is_told = self._areas.events[name].told is not None
+        return {"renewed": now, "renewal": renewal} if renewal and is_told else {}
+
+    def _merge(self, scene: Scene, now: float) -> None:
+        """One that has been announced keeps its ID, and otherwise the older."""
+        events = self._areas.events
+        sources = [each for each in self._sources(scene) if scene.goes_on[each.members].any()]
+        sources.sort(key=lambda each: events[each.news.summary.area_event].told is None)
+        for place, source in enumerate(sources):
+            for heir in (
+                each for each in sources[:place] if not (each.news.calm or source.news.calm)
+            ):
+                if grouping.are_one(scene, heir, source):
+                    name = source.news.summary.area_event
+                    self._join(scene, heir, source.members, now, heir_of=name)
+                    self._tell(source.news, {"merged_into": heir.news.summary.area_event})
+                    self._end(name, now)
+                    self._merge(scene, now)
+                    return
+
+    def _read(self, scene: Scene, source: Source, now: float, is_last: bool = False) -> EventNews:
+        news, summary, members = source.news, source.news.summary, source.members
+        if (name := summary.area_event) not in self._crossings:
+            self._crossings[name] = Crossings(self._recovered)
+        reading, until = self._crossings[name].read(scene, source), summary.spoofed_until
+        spells = [scene.spells[row] for row in members.tolist()]
+        self.footprints.take(scene, name, reading.affected)
+        if not reading.is_calm:
+            until = float(scene.last_seen[reading.affected].max(initial=until))
+        elif not news.calm and reading.released >= scene.since[members].max(initial=0.0):
+            until = reading.released or until  # some receivers stay wrong after it has stopped
+        elif reading.released <= until + BURST_S:
+            until = max(until, reading.released)
+        fresh = replace(
+            news,
+            operators=news.operators.union(*(each.operators for each in spells)),
+            share=reading.share,
+            unharmed=reading.unharmed,
+            calm=(news.calm or scene.judged) if reading.is_calm else None,
+        )
+        is_same = (fresh.operators, fresh.unharmed, fresh.calm) == (
+            news.operators,
+            news.unharmed,
+            news.calm,
+        )
+        is_recent = summary.issued < now < summary.issued + _RETELL_S
+        if is_same and is_recent and not is_last:
+            return news
+        changes: dict[str, Any] = {"spoofed_until": until}
+        if stories := self._stories(spells):
+            changes |= falsehood(stories)
+        if len(reading.affected) >= grouping.FEWEST:  # some may have been placed since they joined
+            changes |= _placed(grouping.area_of(scene, members))
+        if is_same and replace(summary, **changes) == summary:
+            return news
+        return self._tell(fresh, changes | {"issued": now})
+
+    def _stories(self, spells: Iterable[Spell]) -> list[Story]:
+        names = dict.fromkeys(each.incident for each in spells if each.incident)
+        return [*filter(None, map(self._story, names))]
+
+    def _is_cleared(self, scene: Scene, source: Source) -> bool:
+        """Whether it only spoofed, and all its incidents have closed, which took 30 s each."""
+        summary = source.news.summary
+        stories = self._stories(scene.spells[row] for row in source.members.tolist())
+        is_spoofing = not (summary.no_fix_count or summary.degraded_count)
+        return is_spoofing and all(each.latest.state == "closed" for each in stories)
+
+    def _tell(
+        self, news: EventNews, changes: dict[str, Any], gained: Mapping[str, set[str]] = {}
+    ) -> EventNews:
+        """Returns the event's news, with these changes to its summary, and these aircraft."""
+        event = self._areas.events[news.summary.area_event]
+        new = {each: sorted(own - event.aircraft.get(each, set())) for each, own in gained.items()}
+        if gained:
+            changes = changes | _counts(event.aircraft, gained)
+        news = replace(news, summary=replace(news.summary, **changes), gained=new)
+        if news != event.news:
+            self._areas.take(news)
+            self.news.append(news)
+        return event.news
+
+
+def _placed(area: grouping.Area) -> dict[str, float]:
+    return {f"struck_{name}": value for name, value in area._asdict().items()}
+
+
+def _counts(*parts: Mapping[str, set[str]]) -> dict[str, Any]:
+    spoofed, no_fix, degraded = (
+        set[str]().union(*(part.get(effect, ()) for part in parts))
+        for effect in ("spoofed", "no_fix", "degraded")
+    )
+    return {
+        "aircraft_count": len(spoofed | no_fix | degraded),
+        "spoofed_count": len(spoofed),
+        "no_fix_count": len(no_fix),
+        "degraded_count": len(degraded),
+        "kind": "jamming" if no_fix or not spoofed else "spoofing",
+    }
