@@ -15,7 +15,7 @@ from skywatch.live.delivery.grouping import FEWEST, HEARD_WITHIN_KM, Area, Sourc
 from skywatch.live.delivery.scene import Scene
 from skywatch.live.delivery.stories import length
 
-PER_VICTIM: Final = 3.0
+PER_VICTIM: Final = 2.0
 """Taken by a new victim. That is more than it can have added by coming, and add by leaving."""
 
 _PER_STRANGER = 0.7  # times the share that is struck, since it may be one that is spared anyway
@@ -30,7 +30,7 @@ class Reading(NamedTuple):
     share: float
     unharmed: float
     is_calm: bool
-    released: float  # when the last of those recovered that are evidence, or 0
+    released: float | None  # when it stopped, if it has and the recoveries show that
 
 
 class Crossings:
@@ -39,7 +39,8 @@ class Crossings:
     def __init__(self, credited: set[str]) -> None:
         """`credited` has the keys of the spells whose recoveries an earlier dispatcher counted."""
         self._counted: dict[int, float] = {}  # when each stranger was last in the area
-        self._radius_km, self._released = 0.0, 0.0
+        self._radius_km = 0.0
+        self._recovered: list[float] = []  # the times of those in the sum
         self._credited = {*credited}
 
     def read(self, scene: Scene, source: Source) -> Reading:
@@ -56,12 +57,19 @@ class Crossings:
         if news.unharmed < 1 and scene.is_counted and len(affected):
             struck = (length(scene.present[affected] - area.middle) <= area.radius_km).sum()
             share = round(float((struck + 1) / (struck + len(inside) + 2)), 2)
+        self._recovered = self._recovered if news.unharmed else []
         unharmed = news.unharmed + self._recoveries(scene, there, area)
         unharmed += _PER_STRANGER * share * self._strangers(scene, members, inside, area)
         needed = _PER_AFFECTED * len(affected) + _PER_SILENT * _silent(scene, there)
         victims = news.summary.aircraft_count or FEWEST
         is_calm = unharmed >= max(needed, min(FEWEST, 2 * victims / 3))
-        return Reading(affected, share, round(unharmed, 2), is_calm, self._released)
+        return Reading(affected, share, round(unharmed, 2), is_calm, self._released())
+
+    def _released(self) -> float | None:
+        """Receivers recover soon after it stops, or late, or never. So the early ones date that."""
+        if len(times := np.sort(self._recovered)) < 2:
+            return None
+        return float(times[times <= times[len(times) // 4] + BURST_S].max())
 
     def _recoveries(self, scene: Scene, there: Array, area: Area) -> int:
         """Counts the new ones that did not just fly out: they were no further out, or not alone."""
@@ -69,14 +77,15 @@ class Crossings:
         keys = [scene.spells[row].key for row in rows.tolist()]
         self._credited.intersection_update(keys)
         then_km, now_km = (length(at[rows] - area.middle) for at in (scene.struck, scene.present))
-        is_deeper = scene.is_placed[rows] & scene.is_tracked[rows] & (now_km <= then_km)
+        is_known = scene.is_placed[rows] & scene.is_tracked[rows]
+        is_deeper, is_further = is_known & (now_km <= then_km), is_known & (now_km > then_km)
         times = np.sort(scene.last_seen[scene.one_each(rows)])
         earliest, latest = scene.last_seen[rows] - BURST_S, scene.last_seen[rows] + BURST_S
-        is_with_others = times.searchsorted(latest, "right") - times.searchsorted(earliest) > 1
+        at_once = times.searchsorted(latest, "right") - times.searchsorted(earliest)
         is_new = np.array([key not in self._credited for key in keys], bool)
-        is_new &= is_deeper | is_with_others
+        is_new &= is_deeper | (at_once >= 2 + is_further)
         self._credited.update(key for key, new in zip(keys, is_new.tolist(), strict=True) if new)
-        self._released = float(scene.last_seen[rows[is_new]].max(initial=self._released))
+        self._recovered += scene.last_seen[rows[is_new]].tolist()
         return len(np.unique(scene.aircraft[rows[is_new]]))
 
     def _strangers(self, scene: Scene, members: Array, inside: Array, area: Area) -> int:

@@ -26,6 +26,7 @@ BURST_S: Final = 5.0
 _WITHIN_S = np.array([3.0, 15.0, 60.0, 180.0])  # of one another, that several may have begun
 _CHANCES = 2 * SPELLS_PER_S * np.append(3.0 / np.array([1000, 100, 16, 4]), _WITHIN_S)
 _SPOOFS_PER_HOUR = 0.4  # unless the sky shows more; lone spoofs are rarer than lost fixes
+_PRIOR_AIRCRAFT = 40
 _TROUBLED = 8.0  # chance is up to this many times likelier, if the rest of the sky shows that
 _NARROWEST_KM = 15.0  # a formation is not alone in its circle
 _HEARD_BLUR_KM = 50.0  # the middle of several hearers scatters less than one hearer does
@@ -85,6 +86,7 @@ class _Circles:
         self._scene, self._seed = scene, seed
         self._away_km = np.maximum(length(places - places[seed]), _NARROWEST_KM)
         self._away_km[seed] = 0.0
+        self._spared = len(spared_km)
         self._spared_km = np.sort(spared_km[spared_km <= REACH_KM])
 
     def densest(self, chosen: Array, chance: float) -> tuple[float, Array]:
@@ -97,9 +99,16 @@ class _Circles:
         every = struck + self._spared_km.searchsorted(away_km, "right")
         # The one in the middle was picked for being struck, so it is left out of the sum.
         elsewhere = len(self._scene.one_each(np.flatnonzero(chosen))) - struck
-        seen = elsewhere / np.maximum(elsewhere + len(self._scene.spared) - (every - struck), 1)
-        usual = np.clip(seen, chance, min(_TROUBLED * chance, 2 * STEADY_SHARE))
+        beyond = elsewhere + self._spared - (every - struck)
+        if chance == STEADY_SHARE:  # that is an upper bound, so the rest of the sky can lower it
+            seen = (2 * elsewhere + chance * _PRIOR_AIRCRAFT) / (beyond + _PRIOR_AIRCRAFT)
+            usual = np.clip(seen, chance / 3, 2 * chance)
+        else:
+            usual = np.clip(elsewhere / np.maximum(beyond, 1), chance, min(_TROUBLED * chance, 0.3))
         chances = np.append(1.0, scipy.special.bdtrc(struck[1:] - 2, every[1:] - 1, usual[1:]))
-        chances[struck < np.maximum(min(LEAST_SHARE, 60 * chance), 2 * usual) * every] = 1.0
+        chances[
+            struck
+            < np.maximum(min(LEAST_SHARE, 60 * chance), 2 * np.maximum(usual, chance)) * every
+        ] = 1.0
         widest_km = away_km[len(away_km) - 1 - np.argmin(chances[::-1])]
         return float(chances.min()), rows[self._away_km[rows] <= widest_km]

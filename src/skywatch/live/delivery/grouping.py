@@ -160,7 +160,7 @@ def candidates(scene: Scene, source: Source, free: Array, now: float) -> tuple[A
     # Unless its alert should name the event, it waits for neighbours who may show another source.
     is_plain = is_alike | is_spoofed & (odds >= 0.5) & source.was_seen(scene, since)
     is_known = is_plain & (away_km <= area.fringe_km) | (now >= since + RIPE_S + 2)
-    is_timely = (since >= source.since - BURST_S) & (not source.news.calm) | is_alike
+    is_timely = (since >= source.since - BURST_S) | is_alike
     least_odds = np.where(is_spoofed, max(UNLIKE_ODDS, scene.lone_spoofs_per_hour), 0.0)
     is_usual = np.isin(is_spoofed, scene.is_spoofed[source.members]) & (odds >= least_odds)
     is_victim = np.isin(scene.aircraft[rows], scene.aircraft[source.members])

@@ -28,7 +28,8 @@ def renewal_by(scene: Scene, source: Source, joining: Array) -> Renewal | None:
         return "jams"
     if len(spoofed) and np.median(scene.falsehoods.odds(spoofed, source.members)) < UNLIKE_ODDS:
         return "spoofs"
-    was_calm = news.calm and began > news.calm + 2 * RIPE_S
+    is_plain = len(spoofed) or len(joining) >= FEWEST  # a lone loss may be the aircraft's own
+    was_calm = is_plain and news.calm and began > news.calm + 2 * RIPE_S
     return "resumed" if was_calm or _strikes_anew(scene, source.members, joining) else None
 
 
@@ -46,6 +47,6 @@ def _strikes_anew(scene: Scene, members: Array, joining: Array) -> bool:
     rows, since = np.append(members, joining), scene.since[joining].max() - 2 * BURST_S
     earlier = rows[scene.since[rows] < since]
     newest = scene.one_each(earlier[::-1])
-    left = int((scene.last_seen[newest] >= since).sum())
+    left = int((scene.goes_on[newest] | (scene.last_seen[newest] >= since)).sum())
     struck = scene.one_each(rows[(scene.since[rows] >= since) & scene.is_news[rows]])
     return len(struck) >= max(FEWEST + 1, left) and len(newest) >= max(2 * left, 1)

@@ -157,9 +157,10 @@ class Watch:
         changes: dict[str, Any] = {
             "issued": now,
             "spoofed_from": float(scene.since[rows].min(initial=summary.spoofed_from)),
-            "spoofed_until": float(scene.since[rows].max(initial=summary.spoofed_until)),
             "incident_count": summary.incident_count + len(incidents),
         }
+        if not news.calm:
+            changes["spoofed_until"] = float(scene.since[rows].max(initial=summary.spoofed_until))
         if heir_of:
             other = self._areas.events[heir_of]
             gained, told = other.aircraft, other.summary
@@ -170,8 +171,9 @@ class Watch:
         members = np.union1d(source.members, rows)
         if len(members):
             changes |= _placed(grouping.area_of(scene, members))
-        unharmed = 0.0 if news.calm else max(news.unharmed - PER_VICTIM * len(rows), 0.0)
-        news = self._tell(replace(news, unharmed=unharmed, calm=None), changes, gained)
+        struck = len(scene.one_each(rows[scene.is_news[rows] & ~scene.has_recovered[rows]]))
+        unharmed = 0.0 if renewal else max(news.unharmed - PER_VICTIM * struck, 0.0)
+        news = self._tell(replace(news, unharmed=unharmed), changes, gained)
         affected = len(scene.one_each(members[scene.goes_on[members]]))
         extent = Extent(now, affected, *Source(news, members).area)
         if scene.since[rows].min(initial=now) <= news.marked_at.time + SAME_STROKE_S:
@@ -210,10 +212,8 @@ class Watch:
         self.footprints.take(scene, name, reading.affected)
         if not reading.is_calm:
             until = float(scene.last_seen[reading.affected].max(initial=until))
-        elif not news.calm and reading.released >= scene.since[members].max(initial=0.0):
-            until = reading.released or until  # some receivers stay wrong after it has stopped
-        elif reading.released <= until + BURST_S:
-            until = max(until, reading.released)
+        elif reading.released and (not news.calm or abs(reading.released - until) <= BURST_S):
+            until = reading.released
         fresh = replace(
             news,
             operators=news.operators.union(*(each.operators for each in spells)),

@@ -1,0 +1,68 @@
+"""An event that is open while dispatchers of two releases follow one another."""
+
+import msgspec
+import pytest
+
+from skywatch.base import edition
+from skywatch.formats.steps import decode_step
+from skywatch.live.delivery import steps
+from skywatch.live.delivery.dispatching import Dispatching
+from tests.live.delivery.airspace import Airspace, Disc
+from tests.storage.log.fake import simulate
+
+
+def as_the_last_release_saves(data):
+    """It knows nothing of these fields, and so drops them."""
+    name, _, body = data.partition(b"\n")
+    step = msgspec.msgpack.decode(body)
+    del step["spells"], step["events"]
+    for field in ("area_events", "spells", "pruned") if step["state"] else ():
+        del step["state"][field]
+    return name + b"\n" + msgspec.msgpack.encode(step)
+
+
+@pytest.mark.parametrize("effect", ["no_fix", "spoofed"])
+@pytest.mark.parametrize("checkpoint_steps", [5, 256])
+def test_an_event_keeps_its_id_and_its_counts_through_an_upgrade(
+    monkeypatch, effect, checkpoint_steps
+):
+    monkeypatch.setattr(edition, "in_force", 2)
+    monkeypatch.setattr(steps, "CHECKPOINT_STEPS", checkpoint_steps)
+    sky, entries = Airspace(200, 500), []
+    sky.discs.append(Disc(0, 100, effect))
+    for number in range(1, 13):
+        sky.run(2.5)
+        entries.append(as_the_last_release_saves(steps.encode(sky.steps[-1], sky.state, number)))
+    (before,) = sky.described()
+    assert {each[:8] for each in entries} == {b"alerts/3"}
+
+    async def take_over(world):
+        log = await world.store("a").log("alerts")
+        writer = await log.take_over()
+        for entry in entries:
+            await writer.append(entry)
+        sky.dispatching = Dispatching((await steps.recover(log, writer.last))[0])
+        sky.rebuilt, _ = await steps.recover(log, writer.last)
+
+    simulate(take_over, 0)
+    (inherited,) = sky.described()
+    for name in "area_event", "kind", "aircraft_count", "incident_count", "spoofed_from":
+        assert getattr(inherited, name) == getattr(before, name)
+    sky.run(30)
+    assert {each.area_event for each in sky.state.spells.values()} <= {before.area_event, None}
+    sky.discs.clear()
+    sky.run(100)
+    told = [(each.event.area_event, each.event.state, each.seqs) for each in sky.notices]
+    assert told == [
+        (before.area_event, "opened", {"west": 1}),
+        (before.area_event, "ended", {"west": 2}),
+    ]
+
+
+def test_edition_3_saves_nothing_twice():
+    sky = Airspace(200, 500)
+    sky.discs.append(Disc(0, 100))
+    sky.run(10)
+    saved = [decode_step(steps.encode(each, sky.state, 1)) for each in sky.steps]
+    assert any(each.events for each in saved)
+    assert not any(each.jams or any(account.flights for account in each.accounts) for each in saved)

@@ -1,0 +1,145 @@
+"""Area events as an operator meets them, in skies that move."""
+
+import numpy as np
+import pytest
+
+from skywatch.formats.reports import Account
+from skywatch.formats.steps import Position
+from skywatch.live.delivery import tenure, watch
+from skywatch.live.delivery.dispatch import Dispatcher
+from skywatch.live.delivery.dispatching import Dispatching
+from skywatch.live.gateway.reports.report import make_report
+from tests.live.delivery.airspace import KM_S, Airspace, Disc
+from tests.live.delivery.outcomes import BEGAN, outcome
+from tests.live.delivery.test_area_events import ring
+
+EFFECTS = "no_fix", "spoofed", "degraded"
+
+
+@pytest.mark.parametrize("effect", EFFECTS)
+@pytest.mark.parametrize("later_s", [0, 60])
+def test_a_second_source_beyond_clean_traffic_is_an_event_of_its_own(effect, later_s):
+    sky = Airspace()
+    sky.discs.append(Disc(100, 130, effect))
+    sky.run(later_s)
+    sky.discs.append(Disc(-220, 70, effect))
+    sky.run(60)
+    radii_km = sorted(each.struck_radius_km for each in sky.described())
+    assert radii_km == [pytest.approx(70, abs=15), pytest.approx(130, abs=15)]
+    assert [each.event.state for each in sky.notices if not each.repeat] == ["opened"] * 2
+    assert all(each.area_event for each in sky.spells if each.since < sky.now - 15)
+
+
+@pytest.mark.parametrize("effect", EFFECTS)
+def test_a_mark_covers_later_victims_and_lapses_when_the_source_resumes(effect):
+    sky = Airspace(300, 600)
+    sky.discs.append(disc := Disc(0, 130, effect))
+    sky.stuck[::20] = True  # or an event of spoofing would end with its last incident
+    sky.run(150)
+    (event,) = sky.described()
+    assert event.renewed is None and event.aircraft_count > sky.notices[0].event.aircraft_count
+    assert all(d.alert.area_event for step in sky.steps for d in step.deliveries)
+    sky.discs.clear()
+    sky.run(65)
+    sky.discs.append(disc)
+    sky.run(10)
+    (event,) = sky.described()
+    assert (event.renewal, event.renewed) == ("resumed", pytest.approx(sky.now, abs=8))
+
+
+def test_a_mark_lapses_when_the_source_is_turned_up():
+    sky = Airspace(300, 600)
+    sky.discs.append(disc := Disc(0, 80))
+    sky.run(60)
+    disc.radius_km = 160
+    sky.run(10)
+    assert [each.renewal for each in sky.described()] == ["grew"]
+
+
+def test_a_mark_lapses_when_the_source_moves():
+    sky = Airspace(300, 500)
+    sky.discs.append(disc := Disc(-100, 60))
+    for _ in range(50):
+        disc.middle += 4
+        sky.run(10)
+    (event,) = sky.described()
+    assert event.renewal in ("moved", "grew") and event.struck_lon > 4.5
+
+
+def test_a_jam_that_is_under_way_when_listening_begins_is_an_event():
+    sky = Airspace(400, 900, discs=[Disc(0, 160)])
+    (event,) = (each.event for each in sky.notices if not each.repeat)
+    assert event.no_fix_count > 0.9 * (sky.effects == "no_fix").sum() > 30
+    assert (event.kind, event.struck_radius_km) == ("jamming", pytest.approx(160, abs=20))
+
+
+def test_aircraft_that_only_degrade_are_an_event_of_jamming():
+    sky = Airspace(300, 600)
+    sky.discs.append(Disc(0, 200, "degraded"))
+    sky.run(10)
+    (event,) = sky.described()
+    assert (event.kind, event.no_fix_count, event.opened) == (
+        "jamming",
+        0,
+        pytest.approx(sky.now, abs=5),
+    )
+    assert event.degraded_count == (sky.effects == "degraded").sum() > 100
+
+
+def test_a_formation_that_switches_adsb_off_has_spells_only_in_an_event_that_others_open():
+    sky = Airspace(100, 400)
+    sky.at[:8], sky.km_s[:8], sky.adsb_off[:4] = 0.4 * np.arange(8), KM_S, True
+    sky.run(60)
+    assert not sky.notices and not sky.spells
+    sky.discs.append(Disc(0, 100))
+    sky.adsb_off[4:8] = True
+    sky.run(20)
+    (event,) = sky.described()
+    named = {int(each.aircraft, 16) for each in sky.spells if each.area_event == event.area_event}
+    assert named & {*range(1, 9)} == {5, 6, 7, 8}
+
+
+@pytest.mark.parametrize("effect", ["no_fix", "spoofed"])
+def test_a_victim_that_stays_wrong_neither_keeps_its_event_open_nor_widens_it(effect):
+    sky = Airspace(150, 500)
+    sky.at[:3], sky.stuck[:3] = 0, True
+    sky.discs.append(Disc(0, 60, effect))
+    sky.run(20)
+    sky.discs.clear()
+    stopped = sky.now
+    sky.run(120)
+    (event,) = sky.described()
+    assert (event.ending, event.spoofed_until) == ("recovered", pytest.approx(stopped, abs=3))
+    sky.run(300)
+    spells = [each for each in sky.spells if each.area_event == event.area_event]
+    assert sum(not each.ending for each in spells) == 3 and sky.described() == [event]
+    report = make_report(event, spells, Account(""), "west")
+    assert report["area"]["radius_km"] < 65 and report["until"] == event.spoofed_until
+
+
+def test_a_source_over_one_thin_airway_stays_one_event_between_its_victims():
+    sky = Airspace(14, 100)
+    sky.at, sky.km_s[:] = np.append([0, 10j, -10j], -45.0 * np.arange(2, 13)), KM_S
+    sky.discs.append(Disc(0, 15))
+    sky.run(1200)
+    (event,) = sky.described()
+    assert (event.state, event.aircraft_count) == ("opened", 8)
+
+
+def test_a_storm_of_alerts_is_grouped_in_few_looks_and_names_its_event_at_once(monkeypatch):
+    looks, group = [], watch.Watch.group
+    monkeypatch.setattr(watch.Watch, "group", lambda *each: looks.append(group(*each)))
+    dispatching, changes = Dispatching(Dispatcher()), ring(1000, "opened")
+    for tick in range(100):
+        dispatching.take(outcome(changes=changes[tick::100], issued=BEGAN + tick / 100))
+    assert len(dispatching.deliveries) == 1000 and len(looks) < 20
+    assert len({each.alert.area_event for each in dispatching.deliveries} - {None}) == 1
+
+
+def test_an_error_in_grouping_holds_up_no_alert(monkeypatch):
+    monkeypatch.setattr(watch.Watch, "group", lambda *_: 1 / 0)
+    dispatching = Dispatching(Dispatcher(), tenure._sparing_alerts)
+    dispatching.take(outcome(changes=ring(5, "opened")))
+    dispatching.review(BEGAN + 1, BEGAN + 1)
+    step = dispatching.step(BEGAN + 1, Position(0, []))
+    assert len(step.deliveries) == len(step.spells) == 5
