@@ -9,4 +9,6 @@ The two scenes now have 1,205 and 1,407 points, all inside. The cost is that poi
 
 The count alone is not enough. With clocks staged as vouched for while they ran off, 92% of points were inside with eight hearers, and 58% with four.
 
+That count has since been replaced by [doubting each clock that could be the cause](sick-clock-misplaces-tracks.md).
+
 Tests: the two that use `points_as_clocks_run_off` in tests/core/engine/test_tracks.py.

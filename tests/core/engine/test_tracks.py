@@ -126,8 +126,9 @@ def test_clocks_that_nothing_vouches_for_leave_the_points_inside_their_radius():
     errors_m(points_as_clocks_run_off(vouched=T0 + 10, hearers=4))
 
 
-def test_three_hearers_give_no_point_while_frames_with_more_fit_nowhere():
-    assert points_as_clocks_run_off(vouched=np.inf, hearers=8)[-1]["time"] < T0 + 70
+@pytest.mark.parametrize("hearers", [6, 8])
+def test_so_do_clocks_that_all_run_off_while_they_are_vouched_for(hearers):
+    errors_m(points_as_clocks_run_off(vouched=np.inf, hearers=hearers))
 
 
 def test_velocity_is_measured_through_a_turn():
@@ -200,6 +201,7 @@ def test_three_hearers_that_a_false_altitude_would_explain_do_not_move_the_aircr
     stage, truth, sites = Jammed(), passing_by(25, -8), [near(-20, 5), near(0, -15), near(20, 10)]
     stage.model = Model.blank(make_sites([*"abc"], *zip(*sites, strict=True), 100.0))
     stage.trust_clocks()
+    stage.model.clocks["direct"] = 2**32 - 1  # or an echo would explain it too
     for t in np.arange(0, 150, 0.5):
         stage.send(t, truth(t), truth(t), range(3), alt_m=max(HEIGHT_M - 80 * t, 3000))
     if points := stage.points():

@@ -14,7 +14,7 @@ from skywatch.base.jit import inner
 from skywatch.core.engine.judging.timing import fix, mirror
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.doubts import square
-from skywatch.core.engine.tracking import altitude, finding, second_place
+from skywatch.core.engine.tracking import altitude, blame, finding, second_place
 from skywatch.core.engine.tracking import flight as flights
 from skywatch.core.engine.tracking.flight import Flight
 from skywatch.core.engine.tracking.kalman import EAST, NORTH, SPEED, UP
@@ -33,14 +33,13 @@ _PROBATION = 10  # checks
 _LEAST_CHECKS = 2
 _IMAGE_RADII = 4.0  # a nearer image is not told from the flight
 _CROSSING_RADII = 2.0  # nor a nearer second place
-_MOST_DISCORD, _DISCORD_KEPT, _DISCORD_FADES_S = 2.0, 0.8, 30.0
 _RATE_STEP_M_S, _VOUCHED_EVERY_S = 30.0, 3.0
 """A jammer that takes the aircraft's fixes also unlocks GPS clocks, and then nothing vouches."""
 
 
 @inner
 def take(belief: Belief, frame: Frame, tick: Tick) -> None:
-    count = _load(frame, tick)
+    count = _load(belief, frame, tick)
     if count < 2:
         return
     altitude.note(belief, frame)
@@ -89,7 +88,7 @@ def place_at(belief: Belief, time: float) -> tuple[Point, float]:
     """Where it is at a time near that of its last frame, and a 95% radius, which may be endless."""
     flight, rival = belief.flights[0], belief.flights[1]
     place, step_s = flights.place(flight), time - flight.time
-    if not flight.time or belief.checks < _LEAST_CHECKS or belief.discord > _MOST_DISCORD:
+    if not flight.time or belief.checks < _LEAST_CHECKS:
         return place, math.inf
     elsewhere_m = max(belief.image_m * (not belief.knows_side), belief.second_m)
     radius_m = math.sqrt(square(_radius_m(flight, abs(step_s)), altitude.doubt_m(belief)))
@@ -111,7 +110,7 @@ def _radius_m(flight: Flight, age_s: float) -> float:
 
 
 @inner
-def _load(frame: Frame, tick: Tick) -> int:
+def _load(belief: Belief, frame: Frame, tick: Tick) -> int:
     if frame.count < 2:
         return 0
     for index in range(frame.count):
@@ -120,7 +119,9 @@ def _load(frame: Frame, tick: Tick) -> int:
     count = rg.load(tick.ranges, tick.copies, frame.count, tick.clocks, frame.time, tick.issued)
     for entry in tick.ranges[:count]:
         run_m = _RATE_STEP_M_S * max(frame.time - entry.clock.vouched - _VOUCHED_EVERY_S, 0.0)
-        entry.variance_m2 += run_m * run_m
+        entry.variance_m2 += run_m * run_m + blame.doubt_m2(
+            belief.blamed, entry.receiver, frame.time
+        )
     return count
 
 
@@ -155,6 +156,8 @@ def _follow(belief: Belief, count: int, time: float, tick: Tick) -> None:
         rival_chi2 = _offer(belief, 1, count, time, climb_m2_s, tick)
         _choose(belief, chi2, rival_chi2, count, tick)
         chi2 = min(chi2, rival_chi2)
+    elif count >= 3:
+        blame.weigh(belief.blamed, tick.ranges[:count], tick.trials[0], time)
     if chi2 < _most_chi2(count):
         if count >= 3 and (belief.checks < _PROBATION or belief.image_m):
             _check(belief, count, tick)
@@ -163,20 +166,8 @@ def _follow(belief: Belief, count: int, time: float, tick: Tick) -> None:
         belief.refusals *= 1.0 - _FORGIVEN * min(count - 2, 2)
     else:
         belief.refusals += 1.0
-    _note_discord(belief, count, chi2 < _most_chi2(count), time)
     if belief.refusals > _MOST_REFUSALS or not _SIGMAS * flights.sigma(first, EAST) < LOST_M:
         first.time = second.time = 0.0
-
-
-@inner
-def _note_discord(belief: Belief, count: int, fits: bool, time: float) -> None:
-    """Three ranges fit somewhere whatever is wrong, so they make up for no frame of four."""
-    belief.discord /= 1.0 + max(time - belief.discord_time, 0.0) / _DISCORD_FADES_S
-    belief.discord_time = time
-    if count > 3:
-        belief.discord = _DISCORD_KEPT * belief.discord + (not fits)
-        if not fits and belief.discord > _MOST_DISCORD:
-            belief.refusals = math.inf
 
 
 @inner

@@ -124,6 +124,15 @@ class Frame(Row):
     readings_s: Annotated[Rows[Float64], MOST_COPIES]
 
 
+class Blamed(Row):
+    """A receiver whose clock may be why the aircraft's frames do not fit."""
+
+    time: Float64  # of the last frame that blamed it
+    error_m: Float32  # by how much it would have to be out
+    receiver: Int32
+    strikes: Int32  # the frames that blamed it, less those that bore it out
+
+
 class Belief(Row):
     altitude_time: Float64  # of the last pressure altitude that it gave; 0 if it has given none
     altitude_m: Float64
@@ -141,8 +150,6 @@ class Belief(Row):
     has_spare_range: bool  # its last frame had, so an altitude can be checked
     knows_side: bool  # other evidence has ruled out its mirror image
     refusals: Float64  # a fading count of the frames that did not fit
-    discord: Float64  # the same of those with a range to spare, which outlasts its flights
-    discord_time: Float64
     lead: Float64  # of the first flight, in frames that fitted only one of the two
     searched: Float64  # the time of the last frame that places were sought for
     searched_with: Int32  # and its ranges
@@ -150,6 +157,7 @@ class Belief(Row):
     image_m: Float64  # to its mirror image, while its hearers have all stood in one line
     second_m: Float64  # to its second place, until that is ruled out; then 0
     layout: Layout
+    blamed: Annotated[Rows[Blamed], MOST_HEARERS]
     flights: Annotated[Rows[Flight], 2]  # the second is a rival that fits as well
 
 
