@@ -1,6 +1,6 @@
 # Without clocks, an aircraft that is heard through a duct gets an incident
 
-Open for a duct that reaches just the nearest receivers: the incident is [never confirmed](../confidence.md), and its evidence names this cause. What is left of [ducting](ducting-opens-incidents.md), which clocks now acquit.
+**Limit.** A duct that reaches just the nearest receivers is alerted: the incident is [never confirmed](../confidence.md), and its evidence names this cause. What is left of [ducting](ducting-opens-incidents.md), which clocks now acquit.
 
 Six receivers hear honest airliners 650 to 770 km away, and nothing times them. A spoofed aircraft near those receivers, claiming such a place, has the same hearers.
 We first thought that only their number tells a duct, and built nothing.
@@ -37,4 +37,4 @@ Spoofs that enter 200 or 500 km out were alerted as before: 477 of 480.
 
 **What is left.** The last column. Those hearers are nearly the ones that an aircraft at the network's edge would have.
 
-Test: tests/core/engine/test_ducts.py, where that world is expected to fail.
+Test: tests/core/engine/test_ducts.py, where that world must stay unconfirmed, and a duct and a spoof send the same receptions.

@@ -1,6 +1,6 @@
 # An error of 650 m opened an incident, if the claim was ahead of the aircraft
 
-Open for drifts. Found by an independent test of verdicts. All of eight such aircraft were alerted, and at 620 m too.
+**Open.** About 1 in 50 drifts that stop at 650 m is alerted. Found by an independent test of verdicts. All of eight such aircraft were alerted, and at 620 m too.
 
 The 680 m was measured from the claim moved 0.3 s forward, and compared with an estimate that has its own error. A steady error is
 estimated anew for minutes, so it needs a margin. The ranges must now rule out the whole disc of 700 m round the claim itself.
@@ -68,5 +68,18 @@ We tried twice more, on 696 drifts in 30 worlds. The costs are on seed 4200.
 | The 30 m for every claim | 2 | 93.1; 76.4% |
 
 The second spares the two steady ones, and takes `jamming-drag`'s alerts in 2 s from 48 to 38%. Neither cures it, and neither was taken.
+
+We later took the 30 m for every claim after all, so that no neighbour's spoof lowers the limit. There is now one disc, of 730 m.
+The rest is a smooth trade. In 18 worlds of 14 receivers with 50 to 200 ns of noise, 288 drifts of 10 to 40 m/s stopped at 650 m, and 288 went on:
+
+| disc; chi-square | convicted, of those that stop | alerted in 5 s, of the rest |
+| --- | --- | --- |
+| 700 m; 2.5 | 31 | 96.5% |
+| 730 m; 1.6 | 12 | 91.3% |
+| **730 m; 2.5** | 6 | 88.5% |
+| 750 m; 1.6 | 3 | 84.7% |
+| 730 m; 4 | 2 | 83.3% |
+
+The first row was measured before [echoes](../echoes.md) were allowed for. No row ends it, and each halving costs about three points.
 
 Tests: tests/core/engine/test_far_places.py, and the last of test_growth.py, of which one case is expected to fail.

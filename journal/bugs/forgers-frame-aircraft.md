@@ -1,6 +1,6 @@
 # Receivers that forge timestamps can frame an honest aircraft
 
-Open: forgers who outweigh the honest clocks get an [unconfirmed](../confidence.md) incident. Three can [no longer confirm it](#without-any-three). Found by the `forgers` benchmark, and again in an independent world.
+**Limit.** Forgers who outweigh the honest clocks get an [unconfirmed](../confidence.md) incident. Three can [no longer confirm it](#without-any-three). Found by the `forgers` benchmark, and again in an independent world.
 
 We flew 72 victims past one, two and three neighbouring forgers, among 25 receivers over 1,000 km. The forgers timed them 30 km away,
 from the start, suddenly or by a drag.
@@ -115,4 +115,4 @@ No promise asks for an alert that three feeders contradict. So we let three back
 
 It spares 5 of 65, and was not taken. Two feeders can make a third backer of any honest clock by agreeing with it, so we expect the cost of the rule that was undone above. We did not measure that.
 
-Tests: `test_forgers_who_frame_an_aircraft_that_one_honest_receiver_hears_cannot_confirm_it` in tests/core/engine/test_witnesses.py, and tests/core/engine/test_accord.py, whose forgery from the start is expected to fail.
+Tests: `test_forgers_who_frame_an_aircraft_that_one_honest_receiver_hears_cannot_confirm_it` in tests/core/engine/test_witnesses.py, and tests/core/engine/test_accord.py, where three forgers and one honest clock send the same receptions as a spoof and one liar.

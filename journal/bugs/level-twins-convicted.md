@@ -1,6 +1,6 @@
 # Without clocks, two aircraft at one height on one address can get an incident
 
-Open: the incident is [never confirmed](../confidence.md), and its evidence names this cause. The two worlds are a twin that takes over, and a claim that jumps. Found by our own check of the rules for shared addresses.
+**Limit.** The incident is [never confirmed](../confidence.md), and its evidence names this cause. The two worlds are a twin that takes over, and a claim that jumps. Found by our own check of the rules for shared addresses.
 
 Fourteen receivers without counters covered 900 km square, from no model, and every twin flew at the same height as the first. 21 of 1,400 addresses got an
 incident, nearly all as an impossible jump. At different heights none of 700 did, nor with clocks.
@@ -23,8 +23,6 @@ Tests: tests/core/engine/test_broken_tracks.py, where the twin that misses some 
 A twin at another height that takes over on the very beat now gets an incident too. That is a regression, from alerting jumps whose altitude also jumps.
 `test_a_twin_at_another_height_that_takes_over_on_the_very_beat_is_never_confirmed` in tests/core/engine/test_witnesses.py has that world. Without calibrated clocks its
 receptions differ only in the heights from those of `test_without_clocks_a_jump_is_alerted_though_its_altitude_jumps_too`, so one of the two must be answered wrongly. The spoof is far likelier.
-
-Both worlds also have a test of "no incident", which is expected to fail.
 
 ## Twins that appear at once
 
@@ -58,4 +56,4 @@ A spoof moves the claim and not the aircraft, so each receiver should go on hear
 
 Our simulators never bank, so it seemed free. An independent test found the last two rows within minutes, and it was undone: a spoofed aircraft that turns is far commoner than such a twin.
 
-`test_a_twin_that_takes_over_as_loudly_with_no_counters_sends_just_what_a_jump_does` stages both worlds with the same receptions. No answer is right in both, so this stays open.
+`test_a_twin_that_takes_over_as_loudly_with_no_counters_sends_just_what_a_jump_does` stages both worlds with the same receptions. No answer is right in both. Silence would miss the commoner world, so both get an unconfirmed alert that names the twin.

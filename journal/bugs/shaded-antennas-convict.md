@@ -1,6 +1,6 @@
 # Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 
-Open for very deep shades: the incident is [never confirmed](../confidence.md), and its evidence names this cause. The other world is an aircraft 200 km from its claim, on the side of the loud hearers. Found by an independent test of detection. It is no regression: dc5d1df gave 7 to 17 incidents in three of these worlds.
+**Open.** A very deep shade can convict until it has been learned: the incident is [never confirmed](../confidence.md), and its evidence names this cause. The other world is an aircraft 200 km from its claim, on the side of the loud hearers. Found by an independent test of detection. It is no regression: dc5d1df gave 7 to 17 incidents in three of these worlds.
 
 - **Promise:** only spoofed aircraft have an incident.
 - **Trigger:** 20 receivers with no counters, in a city 120 km wide, all hear their eastern half 12 dB weaker, as under a mountain range. There is no saved model.
@@ -39,5 +39,18 @@ Eight worlds to a row, each with 80 honest aircraft and 20 spoofs:
 
 **What is left.** On eighty fresh worlds, none of 4,800 honest aircraft was convicted under 12 dB, and 4 of 1,600 under 20 dB. So few are heard from such a shade that it is learned only in part. Allowing a greater factor changed nothing.
 45 of their 876,979 messages 100 km out were clean, all in one world of 20 dB, and none of the 202,041 that were 200 km out.
+
+## A shade whose depth is unknown
+
+So little comes from a shade that its depth is never learned. A claim that lies in one is therefore not convicted unless it is loud, which no shade explains. Four worlds of 20 dB, with 75 spoofs of 105 km:
+
+| no conviction unless loud, if | false incidents | alerted in 30 s |
+| --- | --- | --- |
+| (before) | 3 | 42 |
+| most hearers have the claim in their shade | 2 | 35 |
+| **a quarter of them have** | 1 | 33 |
+| most hearers have any shade | 1 | 26 |
+
+In the world that is left, seed 219, no shade had been published after 266 s.
 
 Tests: tests/core/engine/fingerprint/test_limits.py, and tests/core/learning/cells/test_shades.py.

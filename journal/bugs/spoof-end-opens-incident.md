@@ -1,6 +1,6 @@
 # The end of an unseen spoof named the false track as true
 
-Cured where clocks can tell the true side. Elsewhere it is open: the incident is [never confirmed](../confidence.md) by the jump, and takes no side. Known from the project's own simulations. Without clocks a spoof of 20 km cannot be seen, but its end is an impossible
+**Limit.** It is cured where clocks can tell the true side. Elsewhere the incident is [never confirmed](../confidence.md) by the jump, and takes no side. Known from the project's own simulations. Without clocks a spoof of 20 km cannot be seen, but its end is an impossible
 jump. The alert gave the old track as the true position, with a radius of about 1 km, and said that the claim was out.
 
 The start of a spoof gives the same receptions, to within what the fingerprint can see. So the incident must open in
@@ -37,11 +37,13 @@ We read three more. One had no clocks. In two, clocks that nobody had vouched fo
 a leap alone now convicts nobody if a pair had parted by 300 m on the old track, and no clock prefers that track. Asking that the clocks prefer the new place cured neither.
 That spares one of the two. In the other a doubted site excused the growth. The cost is that such a spoof gets no alert at all, and that a small jump on straying clocks waits for other evidence. test_jump_and_clock.py has it.
 
-## Taking no side in the verdicts, which we undid
+## Taking no side in the verdicts, which we undid and did again
 
 The honest messages after such an end are `suspect` for 30 s. `insufficient_coverage` is true in both worlds, so f2cfe791 gave `suspect` for only 2 s, which opens the incident.
 But a spoof that goes on is the commoner world. An independent test found 5 to 10% of a clockless jump's messages `suspect`, where 50 to 80% had been. And the full suite showed a second look's `spoofed_until` over 6 s early.
-A fix must keep that field right without `suspect` verdicts. That the honest messages are not `suspect` is expected to fail, in test_broken_tracks.py.
 
-**What is left.** Such an incident can still open over 5 s after the end, if the aircraft is thinly heard. That is expected to fail in test_broken_tracks.py.
+We then did it again, since a `suspect` on an honest message is a wrong answer and an `insufficient_coverage` on a spoofed one is not. Only the verdict that tells of the leap is `suspect`, which needs no timer.
+Any evidence that takes a side, such as the fingerprint's, makes the track `suspect` again. The incident's `spoofed_until` follows the convicted track whatever its verdicts say, and a second look reads it from there.
+
+**What is left.** Such an incident can still open over 5 s after the end, if the aircraft is thinly heard. The start of a thinly heard spoof gives the same receptions, as test_broken_tracks.py shows, and the alert's `spoofed_from` is the time of the leap in both.
 We tried letting such a leap convict only within 5 s of its old track. On real timing, seeds 4200 to 4231, that took the incidents that opened only at an end from 5 to 4 of 192. It would also miss every small clockless jump that is heard so thinly, and was not taken.

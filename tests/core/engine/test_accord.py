@@ -1,5 +1,7 @@
 """When some receivers fit a claim and others do not, which of them are believed."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -8,6 +10,7 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.core.model.zones import ZoneKind
 from tests.core.engine.stage import HEAD, Stage, cruise, kinds, near, passing_by
+from tests.core.engine.test_repeats import assert_alike
 from tests.core.engine.test_witnesses import is_only_unconfirmed, north, opened_at, with_zone
 
 
@@ -117,9 +120,33 @@ def test_clocks_that_never_hear_one_message_together_can_confirm_a_spoof(receive
     assert stage.incidents[-1].confidence == confidence
 
 
-@pytest.mark.xfail(reason="forgers-frame-aircraft", strict=True)
-def test_three_forgers_who_mistime_a_track_from_its_start_open_no_incident():
-    stage = framed_by_three(1, 0)
+def test_three_forgers_and_one_honest_clock_send_just_what_a_spoof_and_one_liar_do():
+    """In one world three receivers lie about where it is, and in the other the fourth does."""
+
+    def heard(really_at, liars, lie):
+        stage = Stage()
+        for receiver in 0, 2, 5, 6:
+            stage.fly(0, 30, truth=lie if receiver in liars else really_at, by=[receiver])
+        return stage
+
+    framed, spoofed = heard(cruise, (2, 5, 6), north(30)), heard(north(30), (0,), cruise)
+    assert_alike(framed, spoofed)
+    framed.run()
+    assert is_only_unconfirmed(framed, "a wrong clock")
+
+
+@pytest.mark.parametrize("m_s", [20, 100, math.inf])
+def test_three_forgers_frame_nobody_among_more_honest_hearers(m_s):
+    rng = np.random.default_rng(0)
+    stage = among(*rng.uniform(-150, 150, (12, 2)))
+    for head in range(HEAD, HEAD + 25):
+        order, path = rng.permutation(12), passing_by(*rng.uniform(-100, 100, 2))
+        honest, most_km = order[3 : rng.integers(8, 13)], rng.choice([1, 2, 30])
+        for t in np.arange(0, 60, 0.5):
+            heard, (lat, lon) = rng.random(12) < 0.85, path(t)
+            forged = lat + np.clip(1e-3 * m_s * (t - 10.1), 0, most_km) / 111.2, lon
+            stage.send(t, path(t), path(t), honest[heard[honest]], head=head)
+            stage.send(t, path(t), forged, order[:3][heard[order[:3]]], head=head)
     stage.run()
     assert not stage.incidents
 

@@ -8,8 +8,10 @@ import numpy as np
 import pytest
 
 from skywatch.base.geo import distance_m, to_point
+from skywatch.core.intake.records import empty_batch
 from tests.core.engine.stage import HEAD, T0, Stage, cruise, first, kinds, near, passing_by
-from tests.core.engine.test_witnesses import is_only_unconfirmed
+from tests.core.engine.test_repeats import assert_alike, without_counters
+from tests.core.engine.test_witnesses import is_only_unconfirmed, north
 
 
 def opened(stage):
@@ -221,7 +223,6 @@ def test_without_clocks_a_small_jump_is_unconfirmed_and_takes_no_side(true_km):
     assert all(change.true_radius_km > 10 for change in stage.incidents)
 
 
-@pytest.mark.xfail(reason="spoof-end-opens-incident", strict=True)
 def test_without_clocks_the_honest_messages_after_an_unseen_spoof_are_not_suspect():
     stage = Stage().fly(0, 20, partial(cruise, north_km=10), clocked=False)
     assert "suspect" not in kinds(stage.fly(20, 90, clocked=False).run(), 25)
@@ -233,11 +234,26 @@ def test_a_leap_stays_suspect_if_clocks_then_contradict_its_new_side():
     assert kinds(stage.fly(26, 45, spoof, by=(2, 6)).run(), 30) == {"suspect"}
 
 
-@pytest.mark.xfail(reason="spoof-end-opens-incident", strict=True, raises=AssertionError)
-def test_the_end_of_a_thinly_heard_spoof_opens_no_incident_over_5_s_later():
-    stage = Stage().fly(0, 20, partial(cruise, north_km=10), clocked=False)
-    stage.fly(20, 27, by=[0], clocked=False).fly(27, 50, clocked=False).run()
-    assert all(change.time < T0 + 25 for change in opened(stage))
+def test_a_leap_is_dated_for_as_long_as_its_track_is_in_doubt():
+    stage = Stage().fly(0, 20, clocked=False).fly(20, 35, north(10), clocked=False)
+    stage.run()
+    closing = stage.engine.tick(empty_batch(), stage.model, T0 + 1900, T0 + 1900)[0].incidents[0]
+    assert (closing.spoofed_from, closing.spoofed_until) == pytest.approx((T0 + 20, T0 + 34), abs=1)
+
+
+def test_the_end_of_a_thinly_heard_spoof_sends_just_what_the_start_of_one_does():
+    """So both are alerted, as soon as two receivers hear them, and neither side is taken."""
+    ends, begins = (
+        Stage()
+        .fly(0, 20, north(10), truth, clocked=False)
+        .fly(20, 27, cruise, truth, by=[0], clocked=False)
+        .fly(27, 50, cruise, truth, clocked=False)
+        for truth in (cruise, north(10))
+    )
+    assert_alike(without_counters(ends), without_counters(begins))
+    assert kinds(ends.run(), 30) == {"insufficient_coverage"}
+    assert is_only_unconfirmed(ends, "the end of an unseen spoof")
+    assert opened(ends)[0].spoofed_from < T0 + 22
 
 
 def test_a_thinly_heard_twin_that_misses_some_beats_has_not_jumped_to_the_other():
@@ -265,9 +281,14 @@ def test_a_twin_that_misses_some_beats_as_the_same_receivers_hear_the_other_is_n
     assert is_only_unconfirmed(twin_that_misses_some_beats(), "a second aircraft")
 
 
-@pytest.mark.xfail(reason="level-twins-convicted", strict=True)
-def test_a_twin_that_misses_some_beats_as_the_same_receivers_hear_the_other_opens_no_incident():
-    assert not twin_that_misses_some_beats().incidents
+def test_such_a_twin_sends_just_what_a_jump_does_until_the_first_is_heard_again():
+    other, how = passing_by(40, 30), {"by": range(3), "clocked": False}
+    twin, jump = (
+        Stage().fly(0, 20, **how).fly(20.25, 25, other, truth, **how) for truth in (other, cruise)
+    )
+    assert_alike(without_counters(twin), without_counters(jump))
+    jump.run()
+    assert opened(jump)[0].issued < T0 + 25
 
 
 @pytest.mark.parametrize("km", [5, 20, -5, -20])

@@ -1,13 +1,18 @@
 """A ducted signal follows the Earth's curve, and so comes a few hundred metres late."""
 
 import math
+from functools import partial
 
 import pytest
 
+from tests.core.engine.fingerprint.test_evidence import Crowd
+from tests.core.engine.stage import cruise
+from tests.core.engine.test_repeats import assert_alike
+from tests.core.engine.test_witnesses import is_only_unconfirmed
 from tests.support import skies as h
 
 
-def assert_only_the_spoof_is_alerted(clocked, seed, hearers=6, km=750, by="alt_m"):
+def ducted(clocked, seed, hearers=6, km=750, by="alt_m"):
     def far_off(number):
         east, north = km * math.cos(number / 40), (km - 100) * math.sin(number / 40)
         return h.straight(east, north, 0, 120, at=300)
@@ -18,11 +23,15 @@ def assert_only_the_spoof_is_alerted(clocked, seed, hearers=6, km=750, by="alt_m
     sky.add_traffic(40, 110)
     (victim,) = sky.add_traffic(1, 110, claim=far_off(-4), start=120)
     highest = sorted(sky.receivers, key=lambda receiver: -getattr(receiver, by))[:hearers]
-    ducted = [sky.add_flight(far_off(number), start=120, duct=highest) for number in range(20)]
+    honest = [sky.add_flight(far_off(number), start=120, duct=highest) for number in range(20)]
     result = h.score(sky)
-    assert len(result.of(*ducted)) > 5000
-    opened = [alert["aircraft"] for alert in result.opened()]
-    assert opened == [victim.name]
+    assert len(result.of(*honest)) > 5000
+    return result, victim
+
+
+def assert_only_the_spoof_is_alerted(*world, **options):
+    result, victim = ducted(*world, **options)
+    assert [alert["aircraft"] for alert in result.opened()] == [victim.name]
 
 
 @pytest.mark.parametrize(("clocked", "seed"), [(True, 1), (False, 1), (False, 2), (False, 8)])
@@ -34,9 +43,25 @@ def test_nor_does_one_from_just_beyond_the_horizon():
     assert_only_the_spoof_is_alerted(False, 1, hearers=10, km=600)
 
 
-@pytest.mark.xfail(reason="duct-without-clocks", strict=True, raises=AssertionError)
-def test_nor_one_that_reaches_just_the_nearest_receivers():
-    assert_only_the_spoof_is_alerted(False, 2, hearers=8, km=600, by="lon")
+def test_one_that_reaches_just_the_nearest_receivers_confirms_nothing():
+    result, victim = ducted(False, 2, hearers=8, km=600, by="lon")
+    assert result.alerts_of(victim)
+    assert all(a["confidence"] == "unconfirmed" and "duct" in a["evidence"] for a in result.alerts)
+
+
+class Ducted(Crowd):
+    """A duct brings every signal down at one place, from where it spreads as usual."""
+
+    def send(self, t, claim, _truth, by):
+        super().send(t, claim, cruise(t, 500), by)
+
+
+def test_such_a_duct_can_send_just_what_a_spoofed_aircraft_among_its_hearers_does():
+    far = partial(cruise, east_km=1200)
+    duct, spoof = Ducted().fly(0, 40, far, far), Crowd().fly(0, 40, far, lambda t: cruise(t, 500))
+    assert_alike(duct, spoof)
+    duct.run()
+    assert is_only_unconfirmed(duct, "a duct")
 
 
 def test_a_low_aircraft_that_claims_to_cruise_far_away_does_not_pass_for_ducted():

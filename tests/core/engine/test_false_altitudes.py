@@ -1,11 +1,12 @@
 """Aircraft that broadcast their true position, and a false altitude."""
 
+import math
 from functools import cache
 
 import numpy as np
 import pytest
 
-from tests.core.engine.stage import Stage, kinds
+from tests.core.engine.stage import HEAD, HEIGHT_M, T0, Stage, kinds, passing_by
 from tests.core.engine.test_accord import among
 from tests.support import skies as h
 
@@ -63,8 +64,33 @@ def test_after_an_impossible_step_nothing_is_clean_for_two_minutes(type_code):
     assert kinds(verdicts, 145) == {"clean"}  # the step may have been to the truth
 
 
-@pytest.mark.xfail(reason="false-altitude-is-clean", strict=True)
-def test_at_most_1_in_20_is_clean_more_finely_than_its_altitude_is_out():
-    """No receiver looks up at it steeply, and the altitude is false from the start."""
-    verdicts = Stage().fly(0, 60, alt_m=7000).run()
-    assert 20 * sum(row["resolution_km"] < 3 for row in h.clean(verdicts)) <= len(verdicts)
+def vertical_km(verdicts):
+    return [row["vertical_resolution_km"] or math.inf for row in h.clean(verdicts)]
+
+
+@pytest.mark.parametrize("m_s", [40, math.inf], ids=["drifts", "steps"])
+@pytest.mark.parametrize("from_s", [-999, 8], ids=["on entering", "later"])
+@pytest.mark.parametrize("error_m", [-6000, -3000, -1800, 1800, 3000])
+def test_at_most_1_in_20_is_clean_more_finely_than_its_altitude_is_out(error_m, from_s, m_s):
+    stage, rng = Stage(), np.random.default_rng(0)
+
+    def out_m(t):
+        return np.clip(m_s * (t - from_s + 0.1), 0, abs(error_m))
+
+    for head in range(HEAD, HEAD + 8):
+        path, by = passing_by(*rng.uniform(-150, 150, 2)), rng.permutation(8)[: rng.integers(4, 9)]
+        for t in np.arange(0, 60, 1.5):
+            alt_m = HEIGHT_M + math.copysign(out_m(t), error_m)
+            stage.send(t, path(t), path(t), by, head=head, alt_m=alt_m)
+    verdicts = stage.run()
+    errors_km = [1e-3 * out_m(row["time"] - T0) for row in h.clean(verdicts)]
+    assert 20 * np.less_equal(vertical_km(verdicts), errors_km).sum() <= len(verdicts)
+
+
+def test_an_altitude_is_checked_finely_only_where_a_receiver_looks_up_at_it():
+    def over(east_km, **how):
+        path = passing_by(east_km, 0)
+        return np.median(vertical_km(Stage().fly(0, 30, path, path, **how).run()))
+
+    assert over(60) == 2 < over(-15)
+    assert over(60, type_code=20) == math.inf  # a satellite height, whose scale is disputed

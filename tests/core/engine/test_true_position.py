@@ -49,3 +49,15 @@ def test_a_jump_from_a_track_that_no_clocks_checked_has_the_truth_in_its_radius(
 
     assert len(placed) > 10
     assert (errors_km < radii_km).all() and radii_km.max() <= 100
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_a_claim_on_another_continent_is_as_far_out_as_one_would_have_to_fly(clocked):
+    def over_lima(t):
+        return -12 + t / 500, -77
+
+    stage = Stage().fly(0, 20, clocked=clocked).fly(20, 40, over_lima, clocked=clocked)
+    stage.run()
+    assert stage.incidents[-1].largest_offset_km == pytest.approx(
+        10_660, rel=0.005
+    )  # the chord is 9,460

@@ -127,11 +127,15 @@ def test_a_twin_that_takes_over_as_loudly_with_no_counters_sends_just_what_a_jum
     assert is_only_unconfirmed(twin, "a second aircraft")
 
 
-@pytest.mark.xfail(reason="level-twins-convicted", strict=True)
-def test_a_twin_at_another_height_that_takes_over_on_the_very_beat_opens_no_incident():
-    stage = clockless().fly(0, 20).fly(20, 90, north(20), north(20), alt_m=7000)
-    stage.run()
-    assert not stage.incidents
+@pytest.mark.parametrize("honest_s", [20, 0], ids=["jumps", "enters"])
+@pytest.mark.parametrize("lasts_s", [1, 8])
+def test_messages_that_one_receiver_heard_show_whether_a_false_claim_lasted(honest_s, lasts_s):
+    """It is a message that others heard too which is then revised."""
+    stage = Stage().fly(0, honest_s).fly(honest_s, honest_s + 1.5, north(50))
+    stage.fly(honest_s + 1.5, honest_s + lasts_s + 0.5, north(50), by=[0])
+    suspect = [verdict for verdict in stage.run() if verdict["verdict"] == "suspect"]
+    assert [time < honest_s + 5 for time in opened_at(stage)] == [True] * (lasts_s > 1)
+    assert all(len(verdict["receptions"]) > 1 for verdict in suspect)
 
 
 def test_a_jump_to_another_height_after_a_missed_beat_is_another_aircraft():

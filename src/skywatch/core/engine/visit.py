@@ -153,7 +153,7 @@ def _settle(
     if which != NONE and message.count_judged < min(message.count, outvoting.CROWD):
         outvoting.note_hearers(sky.tracks[slot, which].crowd, message)
     attribution.vet(sky.aircraft[slot], message, sky, tick)
-    settle(sky, slot, open_[place], tick, work, out)
+    settle(sky, slot, open_[place], len(open_), tick, work, out)
     if message.seq == sky.aircraft[slot].last_seq:
         precedence.note_last_copies(sky.aircraft[slot], message, sky.copies)
     message.role = Role.CLOSED.value

@@ -17,9 +17,10 @@ from msgspec.structs import replace
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.judging.incidents import UNHEARD_S
 from skywatch.core.engine.outcome import IncidentChange, Outcome
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import Batch
+from skywatch.core.intake.records import Batch, empty_batch
 from skywatch.core.model.clocks import survey_of, surveyed_clocks
 from skywatch.core.model.model import Model
 from skywatch.core.model.zones import no_zones
@@ -52,7 +53,7 @@ class Case(msgspec.Struct, frozen=True):
 class Episode(NamedTuple):
     last_alert: IncidentChange  # before any closing; it knows most
     frame: str  # of the message that caused that alert
-    until: float  # when its last suspect message was sent
+    until: float  # when the last message of its convicted track was sent
     most_copies: int  # of any of those
 
     def alert(self, verdict_id: str, time: float) -> IncidentChange:
@@ -78,13 +79,16 @@ def timeless(model: Model) -> Model:
 
 def hear(case: Case, ordered: Batch, start: Model) -> list[Episode]:
     """Run the aircraft alone, from a `timeless` model. Returns its episodes in order."""
-    outcomes = [*_outcomes(case, ordered, start)]
+    engine, long_after = Engine(), case.until + 2 * UNHEARD_S
+    outcomes = [*_outcomes(case, ordered, start, engine)]
+    closing = engine.tick(empty_batch(), start, long_after, long_after)[0]
+    ends = {c.incident: c.spoofed_until for each in (*outcomes, closing) for c in each.incidents}
     alerts = {c.incident: c for each in outcomes for c in each.incidents if c.state != "closed"}
     suspect = verdict_table(*outcomes).filter(pc.field("verdict") == "suspect").to_pylist()
     episodes = []
     for name, alert in alerts.items():
         own = {verdict["id"]: verdict for verdict in suspect if verdict["incident"] == name}
-        until = max(verdict["time"] for verdict in own.values())
+        until = ends[name] or alert.time
         most_copies = max(len(verdict["receptions"]) for verdict in own.values())
         episodes.append(Episode(alert, own[alert.verdict_id]["frame"], until, most_copies))
     return episodes
@@ -92,11 +96,11 @@ def hear(case: Case, ordered: Batch, start: Model) -> list[Episode]:
 
 def verdicts_of(case: Case, ordered: Batch, start: Model) -> pa.Table:
     """The verdicts from which `hear` takes its episodes."""
-    return verdict_table(*_outcomes(case, ordered, start))
+    return verdict_table(*_outcomes(case, ordered, start, Engine()))
 
 
-def _outcomes(case: Case, ordered: Batch, start: Model) -> Iterator[Outcome]:
-    engine, model, lessons = Engine(), start, iter(case.lessons)
+def _outcomes(case: Case, ordered: Batch, start: Model, engine: Engine) -> Iterator[Outcome]:
+    model, lessons = start, iter(case.lessons)
     copies = ordered.receptions
     ordered = ordered._replace(receptions=copies.compress(~np.isin(copies["id"], case.left_out)))
     for now, batch in ticks(ordered, case.since, case.since + len(case.lessons)):

@@ -44,12 +44,14 @@ def test_antennas_that_are_all_shaded_on_one_side_open_no_incident(seed, half_km
     assert not result.alerts
 
 
-@pytest.mark.xfail(reason="shaded-antennas-convict", strict=True, raises=AssertionError)
-def test_nor_do_those_in_a_very_deep_shade():
-    for seed in 203, 219, 220:
-        sky = shaded(seed, 20)
-        sky.remove_clocks()
-        assert not h.score(sky).alerts_of(*(each for each in sky.flights if not each.claim))
+UNLEARNED = pytest.mark.xfail(reason="shaded-antennas-convict", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("seed", [203, pytest.param(219, marks=UNLEARNED), 220])
+def test_nor_do_those_in_a_very_deep_shade(seed):
+    sky = shaded(seed, 20)
+    sky.remove_clocks()
+    assert not h.score(sky).alerts_of(*(each for each in sky.flights if not each.claim))
 
 
 @pytest.mark.parametrize("world", [(8, 12, 60, 200), (116, 12, 60, 200), (107, 20, 120, 105)])

@@ -146,7 +146,6 @@ def test_reach_names_them_where_too_few_aircraft_fly_for_levels_to(count):
     assert_named(sky, "wrong sign")
 
 
-@pytest.mark.xfail(reason="thin-traffic-hides-lost-sign", strict=True, raises=AssertionError)
 def test_thin_traffic_that_is_partly_in_reach_of_the_listed_sites_is_not_accused():
     sky = slipped((52.0, -4.0), 12, 60)
     del sky.flights[10:]

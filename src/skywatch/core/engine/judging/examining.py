@@ -15,7 +15,7 @@ from skywatch.core.engine.judging.jumps import GLITCH_S
 from skywatch.core.engine.judging.reasons import Reason
 from skywatch.core.engine.judging.records import Aircraft, Sky, Track
 from skywatch.core.engine.judging.timing import ranges, steady
-from skywatch.core.engine.judging.timing.misfit import Grounds
+from skywatch.core.engine.judging.timing.decisions import Grounds
 from skywatch.core.engine.judging.timing.ranges import Range
 from skywatch.core.engine.sequencing.grouping import gather
 from skywatch.core.engine.sequencing.position import cpr, motion

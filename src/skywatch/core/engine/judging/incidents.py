@@ -17,9 +17,10 @@ import math
 
 from msgspec.structs import replace
 
-from skywatch.base.geo import distance_m, to_point
+from skywatch.base.geo import to_point
 from skywatch.base.jit import Record, inner, kernel
 from skywatch.core.engine.judging.context import Change, ChangeRow, Output
+from skywatch.core.engine.judging.distances import surface_m
 from skywatch.core.engine.judging.reasons import confirms
 from skywatch.core.engine.judging.records import Aircraft, Incident
 from skywatch.core.engine.judging.timing.honest import LEAST_ERROR_M
@@ -180,7 +181,7 @@ def recall_suspect(incident: Record, verdict: Record) -> None:
     incident.spoofed_until = max(incident.spoofed_until, verdict.time)
     if not math.isnan(verdict.lat + verdict.true_lat):
         true = to_point(float(verdict.true_lat), float(verdict.true_lon), 0.0)
-        apart_km = 1e-3 * distance_m(to_point(verdict.lat, verdict.lon, 0.0), true)
+        apart_km = 1e-3 * surface_m(to_point(verdict.lat, verdict.lon, 0.0), true)
         incident.offset_km = max(min(incident.offset_km, apart_km), LEAST_OFFSET_KM)
 
 

@@ -2,7 +2,7 @@
 
 import math
 
-from skywatch.base.geo import distance_m, to_lat_lon
+from skywatch.base.geo import to_lat_lon
 from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
@@ -16,8 +16,10 @@ from skywatch.core.engine.judging import (
     strays,
     verdicts,
 )
+from skywatch.core.engine.judging.clearing import COARSEST_TIMING_KM
 from skywatch.core.engine.judging.context import Output, Tick, Work
-from skywatch.core.engine.judging.reasons import Reason, confirms
+from skywatch.core.engine.judging.distances import surface_m
+from skywatch.core.engine.judging.reasons import Reason, outranks
 from skywatch.core.engine.judging.records import Aircraft, Incident, Sky, Track
 from skywatch.core.engine.judging.timing import honest, truth
 from skywatch.core.engine.outcome import Verdict
@@ -57,12 +59,7 @@ def judge(
         return time + _JUMP_WAIT_S
     found = strays.weigh(aircraft, tracks, message, sky.copies, tick, work)
     if reason and message.track == NONE:
-        there, radius_m = jumps.expected(tracks[old], message)
-        nearest = tracking.decode_on(tracks[old], message.body)[2]
-        least_m = distance_m(there, nearest)
-        there, radius_m = jumps.true_place(tracks[old], there, radius_m, time, warned)
-        radius_m = max(radius_m, jumps.unchecked_m(tracks[old], warned))
-        found = reason, there, radius_m if radius_m < math.inf else math.nan, least_m
+        found = _undecoded_jump(tracks[old], message, reason, warned)
     convicted = message.track != NONE and is_convicted(tracks[message.track], time)
     if found[0] and not convicted:
         _issue_trackless_suspect(aircraft, message, found, sky.copies, tick, out)
@@ -70,6 +67,34 @@ def judge(
         issue(aircraft, tracks, message, sky.copies, tick, out)
     _sample_previous(sky, slot, count, tick, work, out)
     return 0.0
+
+
+@inner
+def retest_jump(
+    sky: Sky, slot: int, message: Message, count: int, tick: Tick, work: Work, out: Output
+) -> None:
+    """Test a settling message again. Those since may show that its jump lasted, even if lone."""
+    aircraft, tracks = sky.aircraft[slot], sky.tracks[slot]
+    if message.track != tracking.track_of(tracks, message):
+        return
+    old = jumps.abandoned_track(tracks, message)
+    if old == NONE:
+        return
+    reason = jumps.test(sky, slot, tracks[old], message, count, tick, work)[0]
+    if reason and message.track != NONE:
+        _convict_jump(tracks[message.track], tracks[old], message, reason, False)
+    elif reason:
+        found = _undecoded_jump(tracks[old], message, reason, False)
+        _issue_trackless_suspect(aircraft, message, found, sky.copies, tick, out)
+
+
+@inner
+def _undecoded_jump(old: Track, message: Message, reason: int, warned: bool) -> strays.Finding:
+    there, radius_m = jumps.expected(old, message)
+    least_m = surface_m(there, tracking.decode_on(old, message.body)[2])
+    there, radius_m = jumps.true_place(old, there, radius_m, message.claim.time, warned)
+    radius_m = max(radius_m, jumps.unchecked_m(old, warned))
+    return reason, there, radius_m if radius_m < math.inf else math.nan, least_m
 
 
 @inner
@@ -87,6 +112,8 @@ def issue(
     kind, resolution_km = Verdict.INSUFFICIENT_COVERAGE.value, math.nan
     if which != NONE and message.corroborated:
         kind, resolution_km = standing.judge(track, aircraft.incident, time)
+        if kind != Verdict.SUSPECT.value and is_convicted(track, time):
+            aircraft.incident.spoofed_until = max(aircraft.incident.spoofed_until, time)
     if aircraft.incident.began and message.corroborated and cpr.has_position(message.body):
         _mind_clearing(aircraft.incident, track, which, kind)
     if message.judged and (kind == message.verdict or kind == Verdict.INSUFFICIENT_COVERAGE.value):
@@ -96,6 +123,9 @@ def issue(
         lat, lon, verdict.true_radius_km, offset_km = standing.truth(track, message.claim)
         verdict.true_lat, verdict.true_lon = lat, lon
         aircraft.incident.onset = track.onset
+    elif kind == Verdict.CLEAN.value and resolution_km < COARSEST_TIMING_KM:
+        vertical_km = 1e-3 * track.vertical_resolution_m
+        verdict.vertical_resolution_km = vertical_km if vertical_km < math.inf else math.nan
     if which != NONE:
         finding = track.fingerprint.finding
         verdict.witnesses = min(finding.witnesses, 255)
@@ -132,7 +162,8 @@ def _issue_trackless_suspect(
     if not math.isnan(radius_m):
         verdict.true_lat, verdict.true_lon = to_lat_lon(there)
         verdict.true_radius_km = 1e-3 * radius_m
-    verdicts.route(aircraft, message, verdict, copies, tick.sites)
+    if not message.judged:
+        verdicts.route(aircraft, message, verdict, copies, tick.sites)
     verdicts.finish(aircraft, message, verdict, 1e-3 * least_m, reason, tick.issued, out)
 
 
@@ -140,10 +171,10 @@ def _issue_trackless_suspect(
 def _convict_jump(track: Track, old: Track, message: Message, reason: int, warned: bool) -> None:
     """A jump that nothing but its size convicts may as well be the end of an unseen spoof."""
     claim = message.claim
-    if is_convicted(track, claim.time) and not confirms(reason):
+    if is_convicted(track, claim.time) and not outranks(reason, track.reason):
         return  # the same jump is no further evidence
     there, radius_m = jumps.expected(old, message)
-    jump_m = distance_m(there, (claim.x, claim.y, claim.z))
+    jump_m = surface_m(there, (claim.x, claim.y, claim.z))
     track.misfit_m = max(jump_m - radius_m, track.leap_m)
     if reason == Reason.JUMP.value and 1e3 * standing.resolution_km(old, old.motion.time) > jump_m:
         reason, radius_m = Reason.LEAP.value, radius_m + jump_m

@@ -108,6 +108,14 @@ def confirms(reason: int) -> bool:
 
 
 @inner
+def outranks(reason: int, other: int) -> bool:
+    """Whether it says more: that there is no innocent cause, or which side of a leap is false."""
+    if other == Reason.LEAP.value:
+        return reason != Reason.LEAP.value and reason != Reason.JUMP.value
+    return confirms(reason) and not confirms(other)
+
+
+@inner
 def is_of_height(reason: int) -> bool:
     """Whether it is the altitude that this evidence shows false."""
     return reason == Reason.HEIGHT.value or reason == Reason.HEIGHT_SMALL_CROWD.value

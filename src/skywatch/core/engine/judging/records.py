@@ -39,6 +39,7 @@ class Track(sequencing.Track):
     reason: UInt8  # the `Reason` of its conviction, until it is cleared
     timing_against: Float32
     timing_resolution_m: Float32
+    vertical_resolution_m: Float32  # with that one; infinite if its altitude is not checked
     disputed: Float64  # when arrival times last contradicted it, on however few clocks
     altitude: Altitude
     misfit: Misfit

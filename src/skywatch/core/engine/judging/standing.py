@@ -5,19 +5,22 @@
 | insufficient_coverage | the message is undecoded or has one witness, or neither row below holds |
 | clean                 | evidence rules out 50 km, or what `clearing` asks during an incident |
 | suspect               | evidence convicted the track within 30 s, and nothing has cleared it |
+
+A leap of which either side may be false has one suspect verdict, which tells operators of it.
 """
 
 import math
 
-from skywatch.base.geo import distance_m, dot, to_lat_lon, to_point
+from skywatch.base.geo import dot, moved, to_lat_lon, to_point
 from skywatch.base.jit import inner
 from skywatch.core.engine.copies import Claim
 from skywatch.core.engine.judging import clearing
+from skywatch.core.engine.judging.distances import surface_m
 from skywatch.core.engine.judging.fingerprint.evidence import inherit as inherit_fingerprint
 from skywatch.core.engine.judging.fingerprint.evidence import (
     resolution_km as fingerprint_resolution_km,
 )
-from skywatch.core.engine.judging.reasons import Reason, confirms, is_of_height
+from skywatch.core.engine.judging.reasons import Reason, confirms, is_of_height, outranks
 from skywatch.core.engine.judging.records import Incident, Track
 from skywatch.core.engine.judging.timing import height, honest, misfit, steady, window
 from skywatch.core.engine.judging.timing.truth import place_at, radius_at
@@ -54,7 +57,8 @@ def judge(track: Track, incident: Incident, time: float) -> tuple[int, float]:
             return Verdict.INSUFFICIENT_COVERAGE.value, math.nan
         return Verdict.CLEAN.value, resolution
     track.clean_since = 0.0
-    if is_convicted(track, time):
+    is_told = track.reason == Reason.LEAP.value and incident.spoofed_until >= track.began
+    if is_convicted(track, time) and not is_told:
         return Verdict.SUSPECT.value, math.nan
     return Verdict.INSUFFICIENT_COVERAGE.value, math.nan
 
@@ -124,7 +128,7 @@ def is_questioned(track: Track, time: float) -> bool:
 @inner
 def is_misfit(track: Track) -> bool:
     """Whether arrival times keep contradicting it, perhaps by too little to open an incident."""
-    return misfit.has_lasted(track.misfit, misfit.Grounds.NONE.value, False)
+    return misfit.has_lasted(track.misfit, False)
 
 
 @inner
@@ -144,7 +148,7 @@ def is_proved_false(track: Track, time: float) -> bool:
 def convict(track: Track, reason: int, time: float, onset: float) -> None:
     if not is_convicted(track, time):
         track.reason, track.onset = reason, onset
-    elif confirms(reason) and not confirms(track.reason):
+    elif outranks(reason, track.reason):
         track.reason = reason
     track.convicted, track.clean_since = max(track.convicted, time), 0.0
 
@@ -152,14 +156,14 @@ def convict(track: Track, reason: int, time: float, onset: float) -> None:
 @inner
 def truth(track: Track, claim: Claim) -> tuple[float, float, float, float]:
     """A suspect's true latitude, longitude and radius in km (NaN if unknown), and its offset."""
-    found, finding = track.truth, track.fingerprint.finding
+    found, finding, point = track.truth, track.fingerprint.finding, (claim.x, claim.y, claim.z)
     place, radius_m = place_at(found, claim)
     radius_km = 1e-3 * radius_m
     far = finding.suspect or is_unlocated(track, claim.time)  # or it is located only as a rival
     coarse_km = finding.radius_km if far and finding.radius_km > 0 else math.nan
     if claim.time - found.time < _TRUTH_LASTS_S and not coarse_km < radius_km:
         lat, lon = to_lat_lon(place)
-        offset_m = math.sqrt(found.dx * found.dx + found.dy * found.dy + found.dz * found.dz)
+        offset_m = surface_m(point, moved(point, (found.dx, found.dy, found.dz), 1.0))
         misfit_m = track.misfit_m
         if not is_of_height(track.reason):  # beyond the place found, it is a clock's fault
             misfit_m = min(misfit_m, offset_m + found.radius_m)
@@ -169,7 +173,7 @@ def truth(track: Track, claim: Claim) -> tuple[float, float, float, float]:
         coarse = track.reason == Reason.FINGERPRINT.value
         return math.nan, math.nan, math.nan, _BELIEVED_KM if coarse else 1e-3 * track.misfit_m
     heard = to_point(finding.true_lat, finding.true_lon, claim.alt_m)
-    apart_km = 1e-3 * distance_m(heard, (claim.x, claim.y, claim.z))
+    apart_km = 1e-3 * surface_m(heard, point)
     least_km = 0.5 * apart_km if finding.suspect else min(1e-3 * track.misfit_m, apart_km)
     return finding.true_lat, finding.true_lon, coarse_km, max(apart_km - coarse_km, least_km)
 

@@ -57,6 +57,8 @@ _MARGIN_IF_UNEXPLAINED: Final = 6.0
 _DOUBT: Final = 4.0
 _MOST_ABSENT: Final = 1.0
 _LOUD_KM: Final = 70.0
+_LEAST_TAUGHT: Final = 2  # hearers, which show where the untaught ones stand too
+_SHADED_SHARE: Final = 0.25  # of the hearers, as when it flies along the edge of a shade
 _AMONG_SPREADS: Final = 1.5  # from the hearers' centre, within which they stand on all sides
 
 _FIT_RENEWED: Final = 0.3  # by each tally, since one of a duct's many will fit by chance
@@ -83,6 +85,7 @@ class Fingerprint(Row):
     finding: Finding
     heightless: bool  # no message of the tally gave an altitude
     untaught: bool  # the last tally's hearers had learned nothing
+    excused: bool  # a fault of theirs that is not yet learned would give the same tally
     fit: Float32  # by how much its best place has lately fitted better than a duct's would
     tally: Tally
     rivals: Rivals
@@ -141,6 +144,16 @@ def resolution_km(state: Fingerprint, time: float) -> float:
 
 
 @inner
+def can_convict(state: Fingerprint) -> bool:
+    """Whether its hearers have been taught enough for their word to open an incident.
+
+    Until believed traffic has taught them, their listed sites may be what is false. And so little
+    is heard from a shade that its depth is never known. Neither would make a claim jump.
+    """
+    return not state.excused or rivals.has_jumped(state.rivals)
+
+
+@inner
 def assess(
     state: Fingerprint,
     verified: bool,
@@ -187,7 +200,8 @@ def _weigh(
     hearers = finding.witnesses = seat_hearers(panel, tally, crowd, spans, False)
     if hearers < 2:
         return
-    untaught, state.untaught = state.untaught, _is_untaught(panel[:hearers], crowd)
+    taught = _count_taught(panel[:hearers], crowd)
+    untaught, state.untaught = state.untaught, 2 * taught < hearers
     if untaught and not state.untaught:
         since_s, tally.weight = math.inf, 1.0  # what physics alone made of it is forgotten
     if state.heightless:
@@ -209,6 +223,7 @@ def _weigh(
     )
     finding.doubt = finding.suspect or finding.strength > _DOUBT
     loud = _is_loud(panel[:hearers], crowd)
+    state.excused = taught < _LEAST_TAUGHT or (not loud and _is_in_shade(panel[:hearers], crowd))
     if finding.suspect or unlocated:
         may_be_ducted = ducts.is_beyond_horizon(panel[:hearers], distance_m(claim, centre))
         may_be_ducted &= not (loud or rivals.has_jumped(state.rivals))
@@ -234,12 +249,12 @@ def _weigh(
 
 
 @inner
-def _is_untaught(hearers: Rows[Witness], crowd: Crowd) -> bool:
-    """Physics alone guesses at ranges. That can convict a gross spoof, but clears nothing."""
+def _count_taught(hearers: Rows[Witness], crowd: Crowd) -> int:
+    """Counts those that believed traffic has taught. Physics alone only guesses at the rest."""
     taught = 0
     for witness in hearers:
         taught += witness.trusted or not math.isnan(crowd.radios[witness.receiver].gain_db)
-    return 2 * taught < len(hearers)
+    return taught
 
 
 @inner
@@ -261,6 +276,16 @@ def _is_shaded(hearers: Rows[Witness], crowd: Crowd) -> bool:
     for witness in hearers:
         shaded += _least_stretch(witness.receiver, crowd) < 1.0
     return 2 * shaded > len(hearers)
+
+
+@inner
+def _is_in_shade(hearers: Rows[Witness], crowd: Crowd) -> bool:
+    """Whether the place last aimed at is on the shaded side of a fair share of them."""
+    shaded = 0
+    for witness in hearers:
+        if witness.receiver < len(crowd.stretch):
+            shaded += crowd.stretch[witness.receiver, witness.sector] > 1.0
+    return shaded > _SHADED_SHARE * len(hearers)
 
 
 @inner

@@ -39,10 +39,37 @@ def screen(dissent: Dissent, ranges: Rows[Range], count: int, prior_m2: float, t
     if count < 3 or (count >= 5 and _agree_elsewhere(ranges, count)):
         return count
     kept = rg.drop_outliers(ranges, count, prior_m2)
+    if kept == count:
+        kept = _drop_furthest(ranges, count, prior_m2)
     if _CONFIRMING <= kept < count and rg.blur_m2(rg.total(ranges, kept)[0]) < _CONFIRMED_M2:
         for index in range(kept, count):
             _overrule(dissent, ranges[index].receiver, time)
     return kept
+
+
+@inner
+def _drop_furthest(ranges: Rows[Range], count: int, prior_m2: float) -> int:
+    """Returns the size of a majority that fits without those furthest from the median, or `count`.
+
+    Several wrong ranges can pull a fit so far that it blames the right ones. They move no median.
+    """
+    median_m, least_m = 0.0, math.inf
+    for entry in ranges[:count]:
+        total_m = 0.0
+        for other in ranges[:count]:
+            total_m += abs(other.residual_m - entry.residual_m)
+        if total_m < least_m:
+            median_m, least_m = entry.residual_m, total_m
+    for kept in range(count - 1, max(count // 2, _CONFIRMING), -1):
+        furthest, most = 0, 0.0
+        for index, entry in enumerate(ranges[: kept + 1]):
+            chi2 = entry.weight * (entry.residual_m - median_m) * (entry.residual_m - median_m)
+            if chi2 > most:
+                furthest, most = index, chi2
+        rg.swap(ranges, furthest, kept)
+        if rg.fits(rg.total(ranges, kept)[0], prior_m2):
+            return kept
+    return count
 
 
 @inner

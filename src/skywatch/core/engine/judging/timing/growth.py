@@ -1,16 +1,15 @@
 """Drag-offs, by their growth: clocks that agreed on a track's claims have gradually parted.
 
-Most faults of a clock, a site or a path are there from the first message, or come in a step. Growth
-rules those out, so it needs fewer receivers than a misfit does. A few of the track's hearers have
-seats, and every pair of them is followed.
+Most faults of a clock, a site or a path are there from the first message, or come in a step, and
+growth rules those out. A few of the track's hearers have seats, and every pair of them is followed.
 """
 
 import math
 from typing import Annotated
 
 from skywatch.base.jit import inner
-from skywatch.base.rows import Float32, Float64, Int32, Row, Rows
-from skywatch.core.engine.judging.timing import honest, pairs
+from skywatch.base.rows import Float32, Float64, Int32, Row, Rows, UInt32
+from skywatch.core.engine.judging.timing import errors, honest, pairs
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.doubts import square
 from skywatch.core.engine.judging.timing.pairs import Pair
@@ -34,6 +33,7 @@ class Seat(Row):
     residual_m: Float32  # against the others of that message
     noise_m2: Float32
     lasting_m2: Float32
+    direct: UInt32  # as its clock has it
 
 
 class Growth(Row):
@@ -132,6 +132,27 @@ def witnesses(growth: Growth, time: float) -> tuple[int, int]:
 
 
 @inner
+def is_beyond_echo(growth: Growth, time: float, allowed_m: float) -> bool:
+    """Whether the pair that has parted most has done so beyond any echo, and any declared error."""
+    most_m = echo_m = 0.0
+    for one in range(_SEATS):
+        for two in range(one):
+            pair, a, b = _pair(growth, one, two), growth.seats[one], growth.seats[two]
+            if _counts(pair, time - growth.since):
+                undeclared_m = abs(pair.gap_m) - allowed_m * math.sqrt(_sight(a, b)[2])
+                noise_m = errors.noise_m(a.noise_m2 + b.noise_m2 + a.lasting_m2 + b.lasting_m2)
+                parted_m = min(pairs.grown_m(pair, 0.0), undeclared_m) - noise_m
+                if parted_m > most_m:
+                    most_m, echo_m = parted_m, max(_echo_m(a), _echo_m(b))
+    return most_m > echo_m
+
+
+@inner
+def _echo_m(seat: Seat) -> float:
+    return errors.echo_m(seat, float(seat.east), float(seat.north))
+
+
+@inner
 def is_beyond_three(growth: Growth, since: float) -> bool:
     """Whether some pair has contradicted the claim since then, whichever three are left out.
 
@@ -221,7 +242,7 @@ def _note(
     seat.east, seat.north, seat.tilt_m = entry.east, entry.north, entry.tilt_m
     seat.excused_m_s, seat.residual_m = _excused_m_s(entry, speed, allowed_m), entry.residual_m
     seat.noise_m2 = (1.0 - rg.LASTING_SHARE) * entry.variance_m2
-    seat.lasting_m2 = 1.0 / entry.weight - seat.noise_m2
+    seat.lasting_m2, seat.direct = 1.0 / entry.weight - seat.noise_m2, entry.clock.direct
 
 
 @inner

@@ -2,7 +2,7 @@
 
 Height shows only in the ranges of receivers that look steeply up at the aircraft, and the nearest
 of them says far more than the rest. So it is estimated twice, with and without each message's
-steepest receiver, and both estimates must agree that it is wrong. Or else the claim itself is the
+most damning range, and both estimates must agree that it is wrong. Or else the claim itself is the
 second witness, by an impossible step.
 """
 
@@ -43,7 +43,7 @@ class Height(Row):
     suspected: Float64  # when the claimed place last fitted only at another height
     doubted: Float64  # and by more than wrong heights of sites could feign
     refuted_s: Float32  # for how long both estimates have been against it
-    # Fading sums: with every receiver, and without the steepest.
+    # Fading sums: with every receiver, and without the most damning.
     messages: Annotated[Rows[Float32], 2]
     information: Annotated[Rows[Float32], 2]
     pull: Annotated[Rows[Float32], 2]
@@ -65,6 +65,7 @@ _SIGMAS, _SIGMAS_OF_REST, _SIGMAS_AFTER_STEP = 4.0, 2.0, 2.5
 _PATIENCE_S = 12.0  # a few hundred metres of clock error looks the same, and takes this to mend
 _STEP_M, _CLIMB_M_S = 2000.0, 100.0
 _STEP_TELLS_S = 120.0
+_RULED_OUT_SIGMAS = 2.0
 
 
 @inner
@@ -102,6 +103,24 @@ def is_doubted(track: Track, time: float) -> bool:
 
 
 @inner
+def resolution_m(track: Track, time: float) -> float:
+    """The error of its claimed altitude that arrival times rule out, which may be infinite.
+
+    A range grows as the square of the height, so a straight line understates an error downwards.
+    """
+    height, alt_m = track.height, max(float(track.altitude.alt_m), 0.0)
+    age_s = max(time - height.time, 0.0)
+    if not (track.altitude.is_barometric and height.messages[_ALL] > 0.5) or age_s > _MEMORY_S:
+        return math.inf
+    error_m, sigma_m = _estimate(height, _ALL)
+    higher_m, lower_m = _RULED_OUT_SIGMAS * sigma_m + error_m, _RULED_OUT_SIGMAS * sigma_m - error_m
+    lowest_m = math.sqrt(max(alt_m * (alt_m - 2.0 * lower_m), 0.0))
+    most_m = max(higher_m, lower_m, alt_m - lowest_m) + _WEATHER_M
+    most_m = max(most_m, _STEP_M)  # a smaller step shows only as the sums fade
+    return float(most_m) if most_m < max(alt_m, rg.USUAL_CEILING_M - alt_m) else math.inf
+
+
+@inner
 def weigh(track: Track, ranges: Rows[Range], count: int, time: float) -> float:
     """Add a message's aimed ranges. Returns the least error of height if one is proved, else 0."""
     height, altitude = track.height, track.altitude
@@ -136,7 +155,7 @@ def weigh(track: Track, ranges: Rows[Range], count: int, time: float) -> float:
     clear &= -_LEAST_ERROR_M < altitude.alt_m + error_m < rg.HIGHEST_M  # else it is wrong sites
     clear &= abs(error_m) * _steepness_spread(ranges[:count]) > _BENT_M
     clear &= count > 3  # three fit some other place just as well
-    if not _is_seconded(height, ranges, count, error_m) or not clear:
+    if not (clear and _is_seconded(height, ranges, count, error_m)):
         return 0.0
     height.refuted_s += min(step_s, 2.0)
     if height.refuted_s <= _PATIENCE_S:
@@ -171,14 +190,17 @@ def _steepness_spread(ranges: Rows[Range]) -> float:
 
 @inner
 def _is_seconded(height: Height, ranges: Rows[Range], count: int, error_m: float) -> bool:
-    steepest = 0
+    """Add the message without its most damning range, and say whether the rest show the error."""
+    sign, damning, least = math.copysign(1.0, error_m), 0, math.inf
     for index in range(count):
-        steepest = index if ranges[index].up > ranges[steepest].up else steepest
-    if not _add(height, _REST, ranges, count, steepest):
+        pull, information, _ = _fit(ranges, count, index)
+        sigmas = sign * pull / math.sqrt(max(information, 1e-15))
+        if sigmas < least:
+            damning, least = index, sigmas
+    if not _add(height, _REST, ranges, count, damning):
         return False
     rest_m, sigma_m = _estimate(height, _REST)
-    least_m = max(_LEAST_ERROR_M, _WEATHER_M + _SIGMAS_OF_REST * sigma_m)
-    return rest_m * math.copysign(1.0, error_m) > least_m
+    return sign * rest_m > max(_LEAST_ERROR_M, _WEATHER_M + _SIGMAS_OF_REST * sigma_m)
 
 
 @inner
@@ -190,7 +212,24 @@ def _estimate(height: Height, row: int) -> tuple[float, float]:
 
 @inner
 def _add(height: Height, row: int, ranges: Rows[Range], count: int, left_out: int) -> bool:
-    """Fit the time of sending, a level offset and the height. False if even that does not fit."""
+    """Add a message to these sums. Returns False if no height makes it fit."""
+    pull, information, chi2 = _fit(ranges, count, left_out)
+    if not information > 0.0 or chi2 - pull * pull / information > 4.0 + 2.0 * count:
+        return False
+    if abs(pull) > _MOST_ERROR_M * information + 3.0 * math.sqrt(information):
+        return False  # a mistimed copy
+    height.messages[row] += 1.0
+    height.information[row] += information
+    height.pull[row] += pull
+    return True
+
+
+@inner
+def _fit(ranges: Rows[Range], count: int, left_out: int) -> tuple[float, float, float]:
+    """The pull on the height, the information about it, and the chi-square at the claimed one.
+
+    The time of sending and a level offset are fitted first.
+    """
     weight = east = north = up = residual_m = 0.0
     for index in range(count):
         entry = ranges[index]
@@ -208,12 +247,4 @@ def _add(height: Height, row: int, ranges: Rows[Range], count: int, left_out: in
         eu, nu, uu, ur = eu + w * e * u, nu + w * n * u, uu + w * u * u, ur + w * u * r
     as_east, as_north, information = rg.solve((ee, en, nn, eu, nu, uu, 0.0), _LEVEL_M2)
     pull = ur - as_east * er - as_north * nr
-    chi2 = rg.solve((ee, en, nn, er, nr, rr, 0.0), _LEVEL_M2)[2]
-    if not information > 0.0 or chi2 - pull * pull / information > 4.0 + 2.0 * count:
-        return False
-    if abs(pull) > _MOST_ERROR_M * information + 3.0 * math.sqrt(information):
-        return False  # a mistimed copy
-    height.messages[row] += 1.0
-    height.information[row] += information
-    height.pull[row] += pull
-    return True
+    return pull, information, rg.solve((ee, en, nn, er, nr, rr, 0.0), _LEVEL_M2)[2]

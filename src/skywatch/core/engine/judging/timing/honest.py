@@ -37,7 +37,8 @@ FREE_M2 = 3e4**2
 _MIDDLE_S, _EITHER_WAY_S = 0.9, 0.9  # the honest range of latency, 0 to 1.8 s
 _NAVIGATION_M = 150.0
 _BEYOND_DECLARED_M = 400.0
-_UNSURE_M = 20.0  # however good the clocks, for the errors of the aircraft that taught them
+_UNSURE_M = 50.0
+"""However good the clocks, their teachers' errors and the drift itself have bent them a little."""
 _NEWTON_STEPS, _EXACT_STEPS = 5, 4
 
 

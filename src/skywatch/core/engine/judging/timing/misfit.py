@@ -1,35 +1,16 @@
-"""A run of messages whose arrival times contradict their claims, and when it is enough to convict.
+"""A run of messages whose arrival times contradict their claims. `decisions` says when it convicts.
 
-No receiver decides alone, and bad clocks can look like a bad position for a moment. So it takes:
-
-| this                      | shown by any of |
-| ------------------------- | --------------- |
-| a second witness          | the misfit survives leaving out any one receiver |
-|                           | other evidence is already against the claim |
-|                           | the only few hearers disagree by more than an echo could explain |
-| clocks above suspicion    | five agree on another place |
-|                           | other aircraft have vouched for them since the run began |
-|                           | the claim's own past is against it |
-| time                      | 3 messages in over 1.3 s, or any 4 if it is gross or has grounds |
-
-A claim that moves smoothly cannot go far wrong at once, but a clock can. A run that begins so
-takes 5 s and must survive leaving out any receiver. Ranges that fit no other place either speak
-only of their clocks.
-
-If four or more ranges all meet at another place, those that also fit the claim are only blind to
-the error. Otherwise no gross misfit convicts while most of the receivers agree with the claim. If a
-small crowd's ranges meet nowhere, some are wrong, and those may be the very ones that accuse. Their
-case is then unconfirmed, and is none at all if it began suddenly.
+A claim that moves smoothly cannot go far wrong at once, but a clock can, so a run notes whether it
+began suddenly. Any three ranges meet somewhere, so it also notes whether four or more do.
 """
 
 import math
-from enum import IntEnum
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from skywatch.base.geo import distance_m
 from skywatch.base.jit import inner
 from skywatch.base.rows import Float32, Float64, Int8, Int16, Row, Rows
-from skywatch.core.engine.judging.timing import honest
+from skywatch.core.engine.judging.timing import errors, honest
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.ranges import Range
 
@@ -40,7 +21,7 @@ class Misfit(Row):
     since: Float64  # when the run's first message was sent; 0 if there is no run
     lasted_s: Float32  # the time of its messages, less that of those that fitted
     peak_m: Float32  # the widest recent `gap`
-    wide_m: Annotated[Rows[Float32], _PAIRS]  # the latest gaps that were beyond any echo
+    wide_m: Annotated[Rows[Float32], _PAIRS]  # the latest gaps that were wide
     messages: Int16
     wide: Int16  # recent messages that repeated one of those
     fitted: Int16  # the track's messages that fitted, up to a few
@@ -50,19 +31,17 @@ class Misfit(Row):
     sudden: bool
 
 
-class Grounds(IntEnum):
-    """What else is against the claim."""
+class Gap(NamedTuple):
+    """How far apart a message's ranges are."""
 
-    NONE = 0
-    HINT = 1  # true of some honest aircraft too: it crawls, or it is where others are spoofed
-    LEAP = 2  # it began with a jump that no aircraft could make
-    INCIDENT = 3
+    metres: float
+    is_beyond_echo: bool
+    wide_m: float  # what two echoes or a rough clock leave of it; 0 if no place could give it
 
 
 GROSS_M = 3000.0
 
-_ECHO_M = 500.0  # the most that a lasting reflection is taken to delay a signal
-_ROUGH_M, _MISPLACED_SIGMAS = 170.0, 30.0
+_LEAST_WIDE_M = 500.0  # one clock can be lastingly out by less, with no echo
 _ALIKE_M, _ALIKE, _VERY_ALIKE, _REPEATS = 200.0, 0.1, 0.01, 2
 _STEP_M, _GROWTH_M_S = 700.0, 300.0
 _PEAK_FADES_S = 20.0
@@ -84,12 +63,8 @@ def contradicts(sums: rg.Sums, honest_chi2: float) -> bool:
 
 
 @inner
-def gap(ranges: Rows[Range], count: int, east_m: float, north_m: float) -> tuple[float, float]:
-    """How far apart the ranges are at this offset, and by how much that is *wide*, if it is.
-
-    A wide gap is more than an echo can explain, but not more than another place can. A site that
-    is kilometres out passes for a rough clock, and is far worse for some aircraft than for most.
-    """
+def gap(ranges: Rows[Range], count: int, east_m: float, north_m: float) -> Gap:
+    """Of the two ranges that are furthest apart at this offset."""
     top_m, bottom_m, top, bottom = -math.inf, math.inf, ranges[0], ranges[0]
     for entry in ranges[:count]:
         residual_m = entry.residual_m - entry.east * east_m - entry.north * north_m
@@ -97,12 +72,14 @@ def gap(ranges: Rows[Range], count: int, east_m: float, north_m: float) -> tuple
             top_m, top = residual_m, entry
         if residual_m < bottom_m:
             bottom_m, bottom = residual_m, entry
-    echo_m = _ECHO_M + 3.0 * math.sqrt(rg.apart_m2(top, bottom))
-    roughest_m = math.sqrt(max(top.variance_m2, bottom.variance_m2))
-    least_m = echo_m + _MISPLACED_SIGMAS * roughest_m * (roughest_m > _ROUGH_M)
+    gap_m, noise_m = top_m - bottom_m, errors.noise_m(rg.apart_m2(top, bottom))
+    late_m = errors.echo_m(top.clock, top.east, top.north)
+    early_m = errors.echo_m(bottom.clock, bottom.east, bottom.north)
+    least_m = max(late_m + early_m, _LEAST_WIDE_M) + errors.roughness_m(top, bottom)
     baseline_m = distance_m((top.x, top.y, top.z), (bottom.x, bottom.y, bottom.z))
-    possible = abs(top.range_m - bottom.range_m) < baseline_m + echo_m
-    return top_m - bottom_m, possible * max(top_m - bottom_m - least_m, 0.0)
+    possible = abs(top.range_m - bottom.range_m) < baseline_m + errors.ECHO_M + noise_m
+    wide_m = possible * max(gap_m - least_m - noise_m, 0.0)
+    return Gap(gap_m, gap_m > max(late_m, early_m) + noise_m, wide_m)
 
 
 @inner
@@ -206,18 +183,24 @@ def is_unfeigned(run: Misfit) -> bool:
 
 
 @inner
-def has_lasted(run: Misfit, grounds: int, contested: bool) -> bool:
-    """It is `contested` if some receivers back the claim, or its address has other claims too."""
-    if run.sudden or contested:
-        return run.lasted_s >= _LONG_PATIENCE_S
-    plain = grounds != Grounds.NONE.value or run.peak_m >= GROSS_M
-    return run.lasted_s >= _PATIENCE_S or (plain and run.messages >= _ENOUGH)
+def has_lasted(run: Misfit, is_plain: bool) -> bool:
+    """Whether it is longer than a bad fix. One that `is_plain` need only have too many messages."""
+    if run.sudden:
+        return has_lasted_long(run)
+    is_plain |= run.peak_m >= GROSS_M
+    return run.lasted_s >= _PATIENCE_S or (is_plain and run.messages >= _ENOUGH)
 
 
 @inner
-def is_gross(run: Misfit) -> bool:
-    """Whether it is more than any receivers could fail to see."""
-    return run.sudden or run.peak_m > GROSS_M
+def has_lasted_long(run: Misfit) -> bool:
+    return run.lasted_s >= _LONG_PATIENCE_S
+
+
+@inner
+def is_borne_out(run: Misfit, messages: int, flown_s: float) -> bool:
+    """Whether it is gross, on a track whose messages, timed or not, are too many for a bad fix."""
+    gross = run.messages >= 2 and run.peak_m > GROSS_M and not run.sudden
+    return gross and messages >= _ENOUGH and flown_s >= _PATIENCE_S
 
 
 @inner
@@ -248,4 +231,4 @@ def on_vouched_clocks(
         return False, 0.0
     sums = rg.total(ranges, fresh)[0]
     east_m, north_m, chi2 = honest.best_in(disc, sums)
-    return contradicts(sums, chi2), gap(ranges, fresh, east_m, north_m)[1]
+    return contradicts(sums, chi2), gap(ranges, fresh, east_m, north_m).wide_m

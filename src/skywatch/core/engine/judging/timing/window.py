@@ -82,14 +82,16 @@ def absorb(
     # Without a receiver, its misfit should hush no other's. But of only three, two could feign it.
     hushed = loudness < 1.0 and count > 2 and max(count, _present(window)) > _FEW_HEARERS
     taken = 0
-    for index in range(min(count, _LINKS)):
-        row = _row_for(window, ranges[index].receiver + 1, taken)
+    for index in range(min(count, _LINKS) if fits else count):
+        share = rg.share(ranges, index, centre)
+        row = _row_for(window, ranges[index].receiver + 1, taken, _is_damning(share[5], share[6]))
+        if not row:
+            continue
         taken |= 1 << row
         if fits:
             window.backs_s[row] = _BACKING_S
         if fits and honest_chi2 * count < _CLOSE_M * _CLOSE_M * centre[0]:
             window.agreed[row, 0], window.agreed[row, 1] = ranges[index].east, ranges[index].north
-        share = rg.share(ranges, index, centre)
         _add(window, row, share, loudness)
         if hushed:
             rest = rg.add(sums, share, -1.0)
@@ -261,18 +263,29 @@ def _inflation(window: Window) -> float:
 
 
 @inner
-def _row_for(window: Window, receiver: int, taken: int) -> int:
-    """The receiver's row. A newcomer replaces whoever matters least, and is not `taken`."""
+def _is_damning(chi2: float, freedom: float) -> bool:
+    return chi2 > _SHIFTED_CHI2 + 3.0 * freedom
+
+
+@inner
+def _row_for(window: Window, receiver: int, taken: int, is_damning: bool) -> int:
+    """The receiver's row, or 0 if it gets none. A newcomer replaces whoever matters least.
+
+    A damning share must have a row, or it could never be left out. Others spare those `taken`.
+    """
     own = 0
     for row in range(1, 1 + _LINKS):
         own += row * (window.receivers[row] == receiver)  # quicker than a branch
     if own:
         return own
-    spare, least = 1, math.inf
+    spare, least = 0, math.inf
     for row in range(1, 1 + _LINKS):
-        matters = window.sums[row, 5] + window.sums[row, 6]
-        if matters < least and not taken >> row & 1:
-            spare, least = row, matters
+        chi2, freedom = window.sums[row, 5], window.sums[row, 6]
+        is_spared = taken >> row & 1 or _is_damning(chi2, freedom)
+        if chi2 + freedom < least and (is_damning or not is_spared):
+            spare, least = row, chi2 + freedom
+    if not spare:
+        return 0
     window.receivers[spare], window.backs_s[spare] = receiver, 0.0
     window.agreed[spare, 0] = math.inf
     for column in range(7):

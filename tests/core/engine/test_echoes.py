@@ -1,0 +1,83 @@
+"""From some bearings a receiver hears only a reflection, which is up to 900 m longer."""
+
+import numpy as np
+import pytest
+
+from skywatch.base.geo import LIGHT_M_S, distance_m, to_point
+from skywatch.core.model.clocks import Proof
+from tests.core.engine.stage import HEAD, HEIGHT_M, Stage, cruise, near, passing_by
+from tests.core.engine.test_accord import among
+from tests.core.engine.test_repeats import assert_alike
+from tests.core.engine.test_witnesses import PAIR, opened_at
+
+
+def with_echoes(stage, late_m, by, path=cruise, seconds=90, head=HEAD, **how):
+    """The aircraft is honest. `late_m(t)` has the delays of its first hearers."""
+    stage.model.clocks["proof"] = Proof.PROVEN
+    for t in np.arange(0, seconds, 0.5):
+        delays_m = np.atleast_1d(late_m(t))
+        stage.clock_errors_s[list(by[: len(delays_m)])] = delays_m / LIGHT_M_S
+        stage.send(t, path(t), path(t), by, head=head, **how)
+    stage.clock_errors_s[:] = 0
+    return stage
+
+
+def setting_in(over_s, *late_m):
+    return lambda t: np.multiply(late_m, np.clip((t - 20) / over_s, 0, 1))
+
+
+@pytest.mark.parametrize("over_s", [1, 10, 50])
+@pytest.mark.parametrize("by", [(0, 1), (1, 0), (2, 3), PAIR, (0, 1, 2), (4, 0, 1, 7)])
+def test_an_echo_opens_no_incident_however_slowly_it_sets_in(by, over_s):
+    stage = with_echoes(Stage(), setting_in(over_s, 900), by)
+    stage.run()
+    assert not stage.incidents
+
+
+def test_on_bearings_that_are_known_to_be_clear_the_same_growth_is_a_drag():
+    stage = with_echoes(Stage(), setting_in(50, 900), (0, 1))
+    stage.model.clocks["direct"] = 2**32 - 1
+    stage.run()
+    assert "drifting away" in stage.incidents[0].evidence
+
+
+def test_an_echo_opens_none_against_a_clock_that_learned_from_another():
+    stage = with_echoes(Stage(), lambda t: (900 * (t > 40), -800), (0, 1))
+    stage.run()
+    assert not stage.incidents
+
+
+def test_nor_do_echoes_at_two_of_four_receivers():
+    stage, rng = Stage(), np.random.default_rng(0)
+    for head in range(HEAD, HEAD + 150):
+        path, late_m = passing_by(*rng.uniform(-200, 200, 2)), rng.uniform(500, 900, 2)
+        with_echoes(stage, lambda _, m=late_m: m, rng.permutation(8)[:4], path, 8, head)
+    stage.run()
+    assert not stage.incidents
+
+
+def test_an_echo_at_a_near_receiver_refutes_no_altitude_though_a_nearer_one_hears_too():
+    stage = among((-30, 0), (-14, 4), (90, 60), (-110, 50), (20, -120), (-60, -90), (120, -40))
+    stage.model.clocks["noise_m"][1], hovering = 300, lambda t: near(-15, 0.02 * t)
+    with_echoes(stage, lambda _: -900, range(7), hovering).run()
+    assert not stage.incidents
+
+
+@pytest.mark.parametrize(("most_km", "is_alerted"), [(0.95, False), (3.0, True)])
+def test_a_drag_that_two_clocks_see_is_alerted_only_once_no_echo_gives_its_receptions(
+    most_km, is_alerted
+):
+    def truth(t):
+        return cruise(t, north_km=np.clip(0.02 * (t - 20), 0, most_km))
+
+    def further_m(t):
+        sites = [place.item() for place in drag.model.sites.places[["x", "y", "z"]][:2]]
+        true, claimed = to_point(*truth(t), HEIGHT_M), to_point(*cruise(t), HEIGHT_M)
+        return np.array([distance_m(site, true) - distance_m(site, claimed) for site in sites])
+
+    drag = Stage().fly(0, 180, cruise, truth, (0, 1))
+    echo = with_echoes(Stage(), further_m, (0, 1), seconds=180)
+    assert_alike(drag, echo)
+    assert (max(np.ptp(further_m(t)) for t in range(180)) > 900) == is_alerted
+    drag.run()
+    assert len(opened_at(drag)) == is_alerted
