@@ -11,8 +11,8 @@ which is kilometres. So they were lost one by one, over 30 s, and new ones were 
 **Fix.** The [owner of zeros](stepped-counters-misdate-everyone.md) now sees the step, and `tracks.lose_stepped` gives up that clock's line. The two worlds alert 16 of 16 and 6 of 6,
 and the second has 12,100 `clean` verdicts where it had 7,564. The honest aircraft is not alerted. A lost line costs little elsewhere: 34 of 274,524 `clean` verdicts in 70 mixed worlds.
 
-**Open.** The clocks take up to 10 s to be calibrated again. In seed 3, a spoof that begins in that time gets no alert, even once they are back. It is a jump of 1 km, 5 s after the step, that under two receivers hear on average.
+**What is left.** The clocks take up to 10 s to be calibrated again. In seed 3, a spoof that began in that time got no alert, even once they were back. It is a jump of 1 km, 5 s after the step, that under two receivers hear on average.
 With no step only the test of its jump convicts it. Ten of the eleven clocks are back within 5 s, and the last takes 11.
-Untried: carrying the lines over a step that they share.
+Since engine 6 it is alerted; we did not trace which of its changes did that. Untried: carrying the lines over a step that they share.
 
-Test: tests/core/engine/test_stepping_clocks.py, where seed 3 is expected to fail.
+Test: tests/core/engine/test_stepping_clocks.py.

@@ -60,10 +60,7 @@ def alerted_after_every_counter_steps_back(seed, step_s):
     return set(db.sql("from alerts").fetchall())
 
 
-UNTIMED = pytest.mark.xfail(reason="stepped-counters-hide-spoofs", strict=True)
-
-
-@pytest.mark.parametrize("seed", [pytest.param(3, marks=UNTIMED), 5])
+@pytest.mark.parametrize("seed", [3, 5])
 def test_a_step_of_every_counter_changes_no_alert(seed):
     sound, stepped = (alerted_after_every_counter_steps_back(seed, step_s) for step_s in (0, 4))
     assert stepped == sound
