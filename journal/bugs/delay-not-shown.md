@@ -76,7 +76,7 @@ In the tests' crowd of 40, a fall to a third shows within 3 s, when its frames a
 
 **Restarts.** A node forgot which `skywatch feed`s it had, so after a restart of all machines nothing covered their spools until they dialled. It now keeps their rows in a file.
 And a restarted node can give all that it held in one entry, which then tells of no backlog. A scorer that had restarted too had seen no earlier entry that did, and called that tick on time while the engine still held its messages.
-That fits statuses that were once seen to say "on time" for a second, among verdicts 48 s old. A tick is now `partial` if it takes any reception that is 3 s old. Four restarts of everything on the old release did not show it, so the cause is read from the code, and staged in a test.
+That fits statuses that were once seen to say "on time" for a second, among verdicts 48 s old. A tick is now `partial` if it takes any reception that is 3 s old. Four restarts of everything on the old release did not show it, so the cause is read from the code, and staged in a test. Six restarts in two series, with no counters, then broke no promise.
 
 **The limits.** In one world a feeder's kernel holds frames for 25 s after the repair. In the other its radio has fallen idle. Both answer probes and send nothing, so `partial` stays on.
 Likewise a sky that loses over half of its aircraft at once is `partial` for up to two minutes, where receivers have no counters.

@@ -22,4 +22,6 @@ Until an upgrade is finished, and where the file system refuses to overwrite, th
 
 **What is left.** If the disk fails outright while the log takes nothing, what was read until the feeders had gone is in memory alone: about 2 s, or 8 s if the disk hangs.
 
+The finder's test then lost nothing that was owed, in one run.
+
 Tests: tests/live/ingest/test_full_disk.py.

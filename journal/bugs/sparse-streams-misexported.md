@@ -1,6 +1,6 @@
 # `export` doubled or dropped receptions of a sparse feed with no counter
 
-No longer a loss. Open for a quiet feed that dials a paused node, whose rows can be doubled. Doubling on a connection that has only just opened is a tested limit.
+Cured, but for two limits: a repeat and a copy can log the same rows, and then both are kept or listed. Doubling on a connection that has only just opened is a tested limit.
 The tests of [stamps](../stream-stamps.md) had been given sixteen other aircraft, and a review ran them again without: 1 reception gave 2 rows, 5 gave 10, and 41 gave 40.
 
 **Cause.** Export knew a connection's life only from its rows. With few rows, a slower connection looks just like a redial.
@@ -110,6 +110,7 @@ The drops that are left are a limit: a repeat that arrives with the old connecti
 
 The new test also showed that a frame which is no reception could be merged with one that had the same bytes, and take its place. Only made-up data had such a pair.
 
-**Still open.** A quiet feed's short overlap is doubled if nothing proves it. With a second connection to a paused node, 8 of 474 rows were. Seven of those were from that connection's first 2.5 s, which is the tested limit, and the eighth is not traced.
+**The doubled rows.** With a quiet feed's second connection to a paused node, 406 of 23,187 receptions were doubled on 300 seeds, and none dropped. Of those, 387 were from that connection's first 2.5 s, and 19 were the last of the overlap.
+A connection that missed such a message, and carried a repeat after the other had ended, logs the same rows. So both stay, or else the merged one is listed.
 
-Tests: `test_every_logged_row_is_in_the_export_or_listed_there` and `test_a_repeat_that_cannot_be_told_from_a_copy_is_listed_with_it` in test_lining_up.py. test_stamps.py has an expected failure for the doubling.
+Tests: `test_every_logged_row_is_in_the_export_or_listed_there` and `test_a_repeat_that_cannot_be_told_from_a_copy_is_listed_with_it` in test_lining_up.py. `test_a_paused_nodes_row_that_may_be_a_repeat_is_kept_or_listed` has the two worlds of the doubling, and test_stamps.py shows that no other row is doubled.

@@ -118,6 +118,22 @@ def test_a_repeat_that_cannot_be_told_from_a_copy_is_listed_with_it(tmp_path):
     assert dropped
 
 
+@pytest.mark.parametrize(("at", "gap"), [(21.0, (20, 22)), (28.0, (27, 29))])
+def test_a_paused_nodes_row_that_may_be_a_repeat_is_kept_or_listed(tmp_path, at, gap):
+    """In one world both connections carry a message. In the other the new one misses it, and
+    carries a repeat from after the old one has ended."""
+
+    def logged(times, gap):
+        rows = np.zeros(len(times), RECEPTION)
+        rows["server_time"], rows["head"], rows["signal"] = times, 0x8D400000, 16
+        return recorded(rows, [Line(0, 30), Line(20, paused=(20, 45), gap=gap)])[0]
+
+    copy, repeat = logged([10, 14, at, 40], (0, 0)), logged([10, 14, at, 35, 40], gap)
+
+    assert np.array_equal(copy, repeat)
+    assert found_in_export(copy, tmp_path / "scratch")[0] == copy[["id", "server_time"]].tolist()
+
+
 def test_a_new_connection_that_has_frames_in_another_order_doubles_no_flying_aircraft():
     random = np.random.default_rng(0)
     old, new = flying(), flying()[100:]

@@ -110,9 +110,21 @@ def test_a_backlogs_last_rows_are_not_taken_for_an_older_connections_first(aircr
     assert not any(errors(plan, aircraft, level_db, seed)[0] for seed in range(100, 120))
 
 
-@pytest.mark.xfail(reason="sparse-streams-misexported", strict=True)
-def test_a_sparse_feed_that_dials_a_paused_node_is_not_doubled():
-    assert errors(PLANS["the second is to a paused node"], 1, 0.5, 0, seldom_heard, -30)[1] == 0
+def test_a_sparse_feed_that_dials_a_paused_node_is_doubled_only_where_it_may_have_repeated():
+    """Those are the new connection's first moments, and the overlap's last rows, which no later
+    twin shows to be from before the old one ended. test_lining_up.py has both worlds."""
+
+    def hear(*arguments):
+        heard_by.append(seldom_heard(*arguments))
+        return heard_by[-1]
+
+    for seed in range(50):
+        heard_by = []
+        kept, heard_at = exported(PLANS["the second is to a paused node"], 1, 0.5, seed, hear, -30)
+        receivers = np.concatenate(heard_by)["receiver"]
+        for row in np.flatnonzero((kept > 1) & (heard_at > 20 + LIVE_S)):
+            later = (receivers == receivers[row]) & (heard_at > heard_at[row]) & (heard_at < 30)
+            assert np.all(kept[later] > 1)
 
 
 def test_a_feed_that_redials_onto_a_faster_path_loses_nothing():
