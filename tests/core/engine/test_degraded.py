@@ -56,6 +56,7 @@ def saying(frame, since, until, receivers=CROWD):
 def outcomes(*parts, nodes=lambda frames: 0 * frames["receiver"]):
     frames = join(parts)
     frames = frames[np.argsort(frames["server_time"], kind="stable")]
+    frames["clock"] += frames["receiver"] * np.int64(10**8)  # or they would pass for one radio
     intakes, engine, ticks = [Intake(), Intake()], Engine(), np.ceil(frames["server_time"] * 2) / 2
     for now in np.unique(ticks).tolist():
         due = frames[ticks == now]
@@ -144,12 +145,27 @@ def test_two_feeders_can_neither_degrade_an_aircraft_nor_hide_that_it_is(nodes):
         return (frames["receiver"] > 2) % nodes
 
     liars, sound = (3, 4), [flying(11, 0, 90), saying(status(9), 0, 90)]
+    sound.append(flying(11, 0, 90, liars[:1]))  # so that their own node knows it to be aloft
     assert not len(spells(*sound, saying(status(2), 20, 90, liars), nodes=node))
     assert not len(spells(*sound, flying(16, 20, 90, liars), nodes=node))
     for fall in "status", "type code 13":
         lies = flying(11, 0, 50, liars), saying(status(9), 0, 50, liars)
         ((since, _, until),) = spells(*FALLS[fall], *lies, nodes=node)
         assert (since, until) == pytest.approx((20, 40), abs=2)
+
+
+def test_one_feeder_cannot_end_a_fall_between_two_statuses():
+    def each_2_5_s(nacp, since, until):
+        return [saying(status(nacp), t, t + 0.2) for t in np.arange(since, until, 2.5)]
+
+    honest = flying(11, 0, 60), *each_2_5_s(9, 0, 20), *each_2_5_s(5, 20, 60)
+    ((since, _, until),) = spells(*honest, saying(status(9), 30, 60, [3]))
+    assert since == pytest.approx(20, abs=0.5) and np.isnan(until)
+
+
+@pytest.mark.xfail(reason="shared-address-is-degraded", strict=True)
+def test_a_poor_transponder_with_the_address_of_one_since_unheard_is_no_fall():
+    assert not len(spells(flying(11, 0, 20), flying(15, 20, 40, range(3, 13), lat=54)))
 
 
 def test_a_poor_transponder_that_shares_its_address_is_no_fall():

@@ -18,6 +18,7 @@ from skywatch.core.intake.frames import GOOD, POOR, UNGRADED, grade_of_nic
 POLL_S: Final = 1.5
 """A change is believed at the first position that comes this long after it."""
 
+_UNOPPOSED_S = 5.5  # two operational statuses, in which a crowd would have given a poor NACp
 _VOID_S = 10.0  # a poll that has decided nothing by then is dropped
 _LEAP_DEGREES, _SHARED_LEAPS = 0.2, 8  # after so many, nothing tells whose a figure is
 _UNHEARD_S = 30.0  # after this long with no position, its grades are no longer known
@@ -93,8 +94,6 @@ def defer_to(table: Array, rows: Array, since: Array) -> None:
 def _vote(figure: Figure, grade: int, receiver: int, time: float) -> None:
     if time < figure.since:
         return
-    if figure.grade == UNGRADED and grade == GOOD:
-        _settle(figure, grade, time)
     if time > figure.polled + _VOID_S:
         figure.polled = 0.0
     if not figure.polled and grade != figure.grade:
@@ -123,7 +122,8 @@ def _count(figure: Figure, witnesses: int, time: float) -> None:
     if time > figure.polled + _VOID_S or poor == good:
         figure.polled = 0.0
     elif good > poor:
-        _settle(figure, GOOD, figure.polled)
+        if good >= CROWD or witnesses < CROWD or time > figure.polled + _UNOPPOSED_S:
+            _settle(figure, GOOD, figure.polled)
     elif poor >= CROWD or witnesses < CROWD or figure.grade == POOR:
         _settle(figure, POOR, figure.polled)
 
