@@ -157,21 +157,27 @@ def _summary(total: Grade, compared: Array) -> dict[str, object]:
     row = found["incidents"] | found["honest"] | found["clean"] | found["all_episodes"]["all"]
     names = "honest_flight_hours", "false", "false_and_confirmed", "heard", "in_5_s_share"
     names += "in_30_s_share", "clean_share", "spoofed_clean_beyond_resolution_share"  # type: ignore[assignment]
+    overall = {
+        "median stated doubt": f"{np.median(compared['stated_m']):.0f} m",
+        "pairs of clocks that are both direct": f"{compared['direct'].mean():.1%}",
+        "pairs beyond three sigmas": f"{np.mean(sigmas_out(compared) > STATED_SIGMAS):.2%}",
+    }
+    compared = compared[~compared["stepped"]]
     beyond, age_s = sigmas_out(compared) > STATED_SIGMAS, compared["age_s"]
     groups = {
-        "clocks beyond three sigmas": np.ones(len(compared), bool),
-        "  vouched for within 5 s": age_s < 5,
-        "  5 to 40 s ago": (age_s >= 5) & (age_s < 40),
-        "  longer ago": age_s >= 40,
-        "  in the first minute": compared["time"] < compared["time"].min() + 60,
-        "  with ill-placed teachers": compared["hidden_m"] > 1500,
-        "  with two or three hearers": compared["hearers"] <= 3,
-        "  with a site that is only listed": compared["proof"] == Proof.LISTED,
-        "  with both sites proven": compared["proof"] == Proof.PROVEN,
+        "  with no step since they were vouched for": np.ones(len(compared), bool),
+        "    vouched for within 5 s": age_s < 5,
+        "    5 to 40 s ago": (age_s >= 5) & (age_s < 40),
+        "    longer ago": age_s >= 40,
+        "    in the first minute": compared["time"] < compared["time"].min() + 60,
+        "    with ill-placed teachers": compared["hidden_m"] > 1500,
+        "    with two or three hearers": compared["hearers"] <= 3,
+        "    with a site that is only listed": compared["proof"] == Proof.LISTED,
+        "    with both sites proven": compared["proof"] == Proof.PROVEN,
     }
     return (
         {name.removesuffix("_share").replace("_", " "): shown(name, row[name]) for name in names}
-        | {"median stated doubt": f"{np.median(compared['stated_m']):.0f} m"}
+        | overall
         | {
             name: f"{beyond[rows].mean():.2%}" if rows.any() else ""
             for name, rows in groups.items()

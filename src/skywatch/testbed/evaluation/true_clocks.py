@@ -21,11 +21,13 @@ from skywatch.core.model.clocks import (
 )
 from skywatch.testbed.simulator.crowd import Clock, Flaw
 from skywatch.testbed.simulator.earth import cartesian
-from skywatch.testbed.simulator.faults import wandered_s
+from skywatch.testbed.simulator.faults import Fault, wandered_s
 from skywatch.testbed.simulator.hearing import path_to
 from skywatch.testbed.simulator.simulation import Second, Simulation
 
 STATED_SIGMAS: Final = 3.0
+_STEPS: Final = Fault.CLOCK_JUMP, Fault.RESTART
+_SEEN_S: Final = 1.0  # aircraft vouch only to within the time of their messages
 _SEAM_M: Final = 6000.0  # what a clock that is not tied to another states against it
 
 TRUE_COPY = np.dtype(
@@ -33,6 +35,7 @@ TRUE_COPY = np.dtype(
         *((name, "f8") for name in ("x", "y", "z")),  # the aircraft
         ("reading_s", "f8"),
         ("echo_s", "f8"),  # which its path adds to that
+        ("stepped", "f8"),  # when its counter last did
         ("message", "i4"),
         ("receiver", "i4"),
     ],
@@ -52,6 +55,7 @@ COMPARISON = np.dtype(
         ("hearers", "u2"),
         ("proof", "u1"),  # of the less certain site
         ("tied", "?"),
+        ("stepped", "?"),  # one counter has, too lately for the calibrator to have seen it
         ("direct", "?"),  # neither says that it may be hearing a reflection
     ],
     align=True,
@@ -81,6 +85,10 @@ def true_copies(simulation: Simulation, second: Second) -> Array:
     copies["message"], copies["receiver"] = heard.T
     true = (messages[name][copies["message"]] for name in ("true_lat", "true_lon", "true_alt_m"))
     copies["x"], copies["y"], copies["z"] = cartesian(*true)
+    faults, stepped = simulation.faults, np.zeros(len(radios))
+    faults = faults[np.isin(faults["kind"], _STEPS) & (faults["time"] <= second.until)]
+    np.maximum.at(stepped, faults["receiver"], faults["time"])
+    copies["stepped"] = stepped[copies["receiver"]]
     _time_copies(copies, radios, simulation.start, second.until - simulation.start)
     return copies
 
@@ -123,6 +131,7 @@ def _compare(copies: Array, hearers: Array, clocks: Array, now: float, found: Ar
             each.tied, each.hearers = are_tied(one, two), hearers[a.message]
             each.stated_m = math.sqrt(one_m2 + two_m2 + _SEAM_M**2 * (not each.tied))
             each.age_s = now - min(one.vouched, two.vouched)
+            each.stepped = max(a.stepped - one.vouched, b.stepped - two.vouched) > -_SEEN_S
             each.direct = not (one_echoes or two_echoes)
             each.hidden_m, each.proof = max(one.hidden_m, two.hidden_m), min(one.proof, two.proof)
     return count
