@@ -118,7 +118,7 @@ def _apply(track: Record, unknown: Record) -> None:
     change_m, track.last_m = unknown.late_m - track.last_m, unknown.late_m
     track.scatter_m2 += (change_m * change_m / 2.0 - track.scatter_m2) * 0.1
     variance_m2 = max(2.0 / unknown.diagonal, track.scatter_m2) + _LASTING_M**2
-    seconds = min(max(time - track.anchored, 1.0), _LONGEST_STEP_S)
+    seconds = min(max(time - track.anchored - 1.0, 1.0), _LONGEST_STEP_S)
     correct(track, time, unknown.late_m, variance_m2)
     # Corrections that keep one sign mean a clock that wanders faster than its filter follows.
     track.lag_m += (unknown.late_m - track.lag_m) * 0.25 * _LASTING_M / math.sqrt(variance_m2)

@@ -55,7 +55,7 @@ class ClockCalibrator:
         self._unrebased_s = 0.0
         self._split_at = self._forget_at = -np.inf
         self._oldest = self._newest = 0.0  # when the samples in use were sent
-        self._sampled_s = 0.0  # of the time since the last publication, that was not skipped
+        self._skipped_s = 0.0  # of the time since the last publication
         self._open_window(len(sites.ids))
         self._surveyor = Surveyor(len(sites.ids))
         self._tie_history, self._bearings = TieHistory(), Bearings()
@@ -107,8 +107,8 @@ class ClockCalibrator:
         self._sites.survey(self._window, self._tracks, now)
         self._bearings.review(self._tracks, now)
         due = np.zeros(len(self._tracks), np.bool_)
-        age(self._tracks, now, elapsed_s, min(self._sampled_s, elapsed_s), due)
-        self._sampled_s = 0.0
+        age(self._tracks, now, elapsed_s, elapsed_s - self._skipped_s, due)
+        self._skipped_s = 0.0
         self._acquire(np.flatnonzero(due), now)
         clocks = np.zeros(len(self._tracks), CLOCK)
         report(self._tracks, self._places, now, clocks)
@@ -138,7 +138,7 @@ class ClockCalibrator:
             self._tracks[_OUTLAST_SILENCE] = kept
             keep_sites(self._tracks, self._clocks)
             self._surveyor.restart()
-        self._sampled_s += min(newest - self._newest, _BATCH_S)
+        self._skipped_s += max(newest - self._newest - _BATCH_S, 0.0) * (self._newest > 0.0)
         self._newest = newest
 
     def _open_window(self, receivers: int) -> None:
