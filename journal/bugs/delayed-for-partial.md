@@ -12,6 +12,8 @@ Traced: those statuses are right, and the failover is what is slow. An independe
 
 No other status was `delayed`, in the faults or after them. In each of these the shard's own watermark was over 1.75 s old. None came from counting two data centres as behind.
 
+A second run, with uneven feeders on overloaded cores, was also `delayed` for 6 s with no lag, 12 s after a return. The rig's feeder had stalled for 4 s, so every node's frames were that late, and the status was right.
+
 **Why the limit stays.** A message may be 2 s on its way, and then waits up to 1.25 s for its copies. So with an older watermark, a verdict may be missing 5 s after its message, which is what `delayed` promises to show. In the freeze, five deliveries were that late.
 
 | option | why not |

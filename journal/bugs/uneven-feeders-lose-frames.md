@@ -1,6 +1,6 @@
 # With uneven feeders, a few receptions went unrecorded as data centres failed
 
-Open: feeders show both kinds of loss by themselves, but the first records are gone, so that is no proof. Of [eight clusters at peak](../failing-over-far-apart.md#the-second-eighteen), five ran with `--uneven`. The other three lost nothing that was written, but one had a case of the second row.
+A limit of plain Beast: every loss that has been traced was inside the feeder, or in a crashed node's last second. The first records are gone. Of [eight clusters at peak](../failing-over-far-apart.md#the-second-eighteen), five ran with `--uneven`. The other three lost nothing that was written, but one had a case of the second row.
 
 | what | when |
 | --- | --- |
@@ -38,4 +38,16 @@ In the large runs, one export and two replays said that no archiver had a sound 
 **Tried.** With a hub's large receive buffer on every socket, a frozen node's kernel takes two minutes of a busy feeder, which it otherwise does not. We did not keep it. Feeders would then stay on a frozen node for minutes,
 and all of that would be lost if it were killed, where now they lose a few seconds and move.
 
-Tests: the last of tests/live/ingest/test_farewells.py shows the full socket, and is expected to fail. The two-connection schedule of tests/faults/test_schedules.py has uneven feeders, but its world is small.
+**With [every frame traced](flap-drops-feeders-backlog.md).** `datacenters --machines 3 --world medium --uneven --lost 45 --seed 4004 dc2-freezes dc1-loses-power` ran once, on overloaded cores. "Recorded once" held.
+
+| of 2,008,878 receptions, those not recorded | |
+| --- | --- |
+| dropped by the feeder | 64 |
+| in the feeder's kernel when the connection ended, and never acknowledged | 9,163 |
+| acknowledged by a node in the second before it crashed | 82 |
+| acknowledged by a node at any other time | 0 |
+
+With two like connections, three such faults on seed 4101 left none of 2,558,308 unrecorded.
+The uneven run also showed how frames can go to neither connection with no fault of the cluster: the rig's own feeder had no processor for 4 s, and then wrote 6 s of frames in one. A burst like that can fill both sockets.
+
+Tests: `test_all_that_a_feeders_full_socket_took_is_recorded` in tests/live/ingest/test_farewells.py. The two-connection schedule of tests/faults/test_schedules.py has uneven feeders, but its world is small.
