@@ -46,6 +46,8 @@ These are from `benchmarks/degraded.py` on `inland` seeds 1000 to 1049, at 8d3f6
 Both figures are read as rs1090 reads them, in every distinct DF17 frame of the Helsinki capture. That capture lists one aircraft, for the 5 s in which it sent type code 13.
 
 **Wrong guesses.** `adsb_off` first meant no ADS-B in the last 10 s. The two really jammed aircraft near Helsinki then had it in 13 of 443 rows, at the edge of coverage. It now means none since the last position.
+That still failed as ADS-B came back on: a velocity came just before the first position, and one row said that the fix was lost. In 100 worlds, 124 aircraft that had only switched off had a `no_fix` spell, and the eight that we traced were such.
+Late frames must now go on for 3 s. A test holds that; the worlds were not run again.
 
 A good figure first won any poll in which it led, and was believed at once of a new aircraft. But statuses can be 2.5 s apart, so one feeder could end a listing between two of them.
 Fewer than three must now go unopposed for 5.5 s. On seeds 1001, 1002 and 1034 that took the false listings from 25 to 1, and all 88 spells were still listed within 5 s.

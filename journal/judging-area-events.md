@@ -39,4 +39,16 @@ It has no spells, so its listings and alerts were put in that form, with the eve
 So it was mostly prompt. Its main fault was to announce one source several times, and then merge. All 28 false events among look-alikes held aircraft that had switched ADS-B off.
 It gives a source only in its reports, so that was not judged.
 
+## The first grouping by spells
+
+At 404fb4fc, on the engine's outcomes from 8d3f65e3, `inland` seeds 1000 to 1059 and 40 worlds of look-alikes gave these.
+
+| | |
+| --- | --- |
+| exactly one event, within 10 s | 79 of 96 |
+| pairs with clean traffic between that shared an event | 1 of 21 |
+| false events among look-alikes; beside sources | 0 in 2,876 flight-hours; 3 in 4,316 |
+| an event's spells that no source caused | 11.9% |
+| an all-round source: km out; radius | 57; 318, which held all 65 |
+
 **Not covered.** Worlds last ten minutes, and start with no model. A source's fit needs longer: use `--set duration_s=1800`. Warnings of who is next are not judged.

@@ -200,6 +200,12 @@ def test_a_listing_says_whether_all_ads_b_has_stopped(instead, is_off):
     assert rows["fix_altitude_m"] == pytest.approx(9000, abs=10)
 
 
+def test_ads_b_that_is_switched_on_again_is_no_lost_fix():
+    frames = [flying(11, 0, 10), saying(ALL_CALL, 0, 60), saying(VELOCITY, 47.5, 60)]
+    rows = join([outcome.no_fix for outcome in outcomes(*frames, flying(11, 50, 60))])
+    assert rows["regained"][-1] and len(rows) > 5 and rows["adsb_off"][:-1].all()
+
+
 @kernel
 def grade(bodies, nics, nacps):
     for row, body in enumerate(bodies):

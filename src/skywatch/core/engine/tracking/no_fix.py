@@ -67,8 +67,8 @@ def take_other(
         return False
     if not aircraft.evidence or time > aircraft.heard + _LAPSES_S:
         _begin(aircraft, time)
-    if head >> 27 != _ALL_CALL_FORMAT:
-        aircraft.squittered = max(aircraft.squittered, time)
+    if head >> 27 != _ALL_CALL_FORMAT and not _has_squittered(aircraft):
+        aircraft.squittered = time
     hearer = _seat(aircraft, receiver)
     is_seated = hearer.receiver == receiver and hearer.time > time - _AT_ONCE_S
     if is_seated and hearer.connection != connection:
@@ -97,8 +97,15 @@ def describe(aircraft: Followed, sites: Array, listing: NoFix) -> None:
     listing.regained, listing.altitude_m = not aircraft.listed, aircraft.altitude_m
     listing.lost_there = aircraft.since < aircraft.fix_time + _FRESH_FIX_S
     listing.again = aircraft.recovered
-    silent_from = max(aircraft.placed + _TRAILS_S, aircraft.since)
-    listing.adsb_off = aircraft.listed and aircraft.squittered < silent_from
+    # As ADS-B is switched on again, other frames may come a moment before the first position.
+    is_waking = aircraft.squittered > max(aircraft.since + _UNBROKEN_S, aircraft.heard - AFTER_S)
+    listing.adsb_off = aircraft.listed and (is_waking or not _has_squittered(aircraft))
+
+
+@inner
+def _has_squittered(aircraft: Followed) -> bool:
+    """Whether it has sent any ADS-B since it stopped giving positions."""
+    return aircraft.squittered >= max(aircraft.placed + _TRAILS_S, aircraft.since)
 
 
 @inner
