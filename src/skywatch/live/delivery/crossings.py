@@ -5,7 +5,7 @@ sum, in victims that have recovered there. Each new victim takes from it. It mus
 that are still affected there, and those that fell silent.
 """
 
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,13 +15,15 @@ from skywatch.live.delivery.grouping import FEWEST, HEARD_WITHIN_KM, Area, Sourc
 from skywatch.live.delivery.scene import Scene
 from skywatch.live.delivery.stories import length
 
-PER_VICTIM: Final = 2.0
-"""Taken by a new victim. That is more than it can have added by coming, and add by leaving."""
-
+_PER_VICTIM = 2.0  # taken by a new one: more than it adds by leaving, with those spared beside it
 _PER_STRANGER = 0.7  # times the share that is struck, since it may be one that is spared anyway
+_LEAST_SHARE = 0.5  # or chance, which gives a few victims too, would outweigh the strangers
+_BY_CHANCE = 0.05  # of the aircraft in an area, that may be affected with no source
 _PER_AFFECTED, _PER_SILENT = 1.5, 0.5  # needed for each victim that has not left
 _NARROWEST_KM, _LEFT_KM = 25.0, 100.0  # the least radius; and how far beyond it a victim has left
+_AT_ONCE_S_PER_KM = 0.2  # of an area's radius: a fortieth of the time that it takes to cross
 _CROSSING_S = 600.0  # an aircraft that fell silent earlier would have left the area anyway
+_SILENCE_S = 60.0
 _REMEMBERED_S = 3600.0
 
 
@@ -30,6 +32,7 @@ class Reading(NamedTuple):
     share: float
     unharmed: float
     is_calm: bool
+    is_seen: bool  # it affects more than chance would
     released: float | None  # when it stopped, if it has and the recoveries show that
 
 
@@ -40,6 +43,7 @@ class Crossings:
         """`credited` has the keys of the spells whose recoveries an earlier dispatcher counted."""
         self._counted: dict[int, float] = {}  # when each stranger was last in the area
         self._radius_km = 0.0
+        self._affected: dict[int, float] | None = None  # when each victim was last heard there
         self._recovered: list[float] = []  # the times of those in the sum
         self._credited = {*credited}
 
@@ -59,17 +63,32 @@ class Crossings:
             share = round(float((struck + 1) / (struck + len(inside) + 2)), 2)
         self._recovered = self._recovered if news.unharmed else []
         unharmed = news.unharmed + self._recoveries(scene, there, area)
-        unharmed += _PER_STRANGER * share * self._strangers(scene, members, inside, area)
-        needed = _PER_AFFECTED * len(affected) + _PER_SILENT * _silent(scene, there)
+        unharmed += (
+            _PER_STRANGER * max(share, _LEAST_SHARE) * self._strangers(scene, members, inside, area)
+        )
+        unharmed = max(unharmed - _PER_VICTIM * self._victims(scene, affected, area), 0.0)
+        excess = max(len(affected) - _BY_CHANCE * len(inside), 0.0)
+        needed = _PER_AFFECTED * excess + _PER_SILENT * _silent(scene, there)
         victims = news.summary.aircraft_count or FEWEST
         is_calm = unharmed >= max(needed, min(FEWEST, 2 * victims / 3))
-        return Reading(affected, share, round(unharmed, 2), is_calm, self._released())
+        is_seen, released = excess > 0 and not is_calm, self._released() if is_calm else None
+        return Reading(affected, share, round(unharmed, 2), is_calm, is_seen, released)
 
     def _released(self) -> float | None:
         """Receivers recover soon after it stops, or late, or never. So the early ones date that."""
         if len(times := np.sort(self._recovered)) < 2:
             return None
         return float(times[times <= times[len(times) // 4] + BURST_S].max())
+
+    def _victims(self, scene: Scene, affected: Array, area: Area) -> int:
+        """Counts those that are newly struck inside it, or are heard again after a silence."""
+        is_inside = length(scene.struck[affected] - area.middle) <= area.radius_km + _NARROWEST_KM
+        is_old = scene.since[affected] < scene.judged - _SILENCE_S
+        rows = affected[is_inside & (scene.is_news[affected] | is_old)]
+        now = dict.fromkeys(scene.aircraft[rows].tolist(), scene.judged)
+        before = now if self._affected is None else self._affected
+        self._affected = {a: t for a, t in (before | now).items() if t > scene.judged - _SILENCE_S}
+        return len(now.keys() - before.keys())
 
     def _recoveries(self, scene: Scene, there: Array, area: Area) -> int:
         """Counts the new ones that did not just fly out: they were no further out, or not alone."""
@@ -80,7 +99,8 @@ class Crossings:
         is_known = scene.is_placed[rows] & scene.is_tracked[rows]
         is_deeper, is_further = is_known & (now_km <= then_km), is_known & (now_km > then_km)
         times = np.sort(scene.last_seen[scene.one_each(rows)])
-        earliest, latest = scene.last_seen[rows] - BURST_S, scene.last_seen[rows] + BURST_S
+        within_s = np.clip(_AT_ONCE_S_PER_KM * area.radius_km, BURST_S, 30.0)
+        earliest, latest = scene.last_seen[rows] - within_s, scene.last_seen[rows] + within_s
         at_once = times.searchsorted(latest, "right") - times.searchsorted(earliest)
         is_new = np.array([key not in self._credited for key in keys], bool)
         is_new &= is_deeper | (at_once >= 2 + is_further)

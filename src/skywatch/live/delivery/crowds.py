@@ -23,10 +23,11 @@ REACH_KM: Final = 400.0
 """The radio horizon of an airliner."""
 BURST_S: Final = 5.0
 
-_WITHIN_S = np.array([3.0, 15.0, 60.0, 180.0])  # of one another, that several may have begun
+_WITHIN_S = np.array([3.0, 15.0, 60.0, 180.0, 450.0])  # of one another, that several may have begun
 _CHANCES = 2 * SPELLS_PER_S * np.append(3.0 / np.array([1000, 100, 16, 4]), _WITHIN_S)
 _SPOOFS_PER_HOUR = 0.4  # unless the sky shows more; lone spoofs are rarer than lost fixes
-_PRIOR_AIRCRAFT = 40
+_OF_ALTITUDE = 0.5
+_PRIOR_SPELLS = 3.0
 _TROUBLED = 8.0  # chance is up to this many times likelier, if the rest of the sky shows that
 _NARROWEST_KM = 15.0  # a formation is not alone in its circle
 _HEARD_BLUR_KM = 50.0  # the middle of several hearers scatters less than one hearer does
@@ -56,16 +57,21 @@ def _trials(scene: Scene, seed: int, free: Array) -> Iterator[tuple[float, Array
     if not free[seed]:
         return
     if scene.is_news[seed]:
-        circles = _Circles(
-            scene, seed, scene.struck, length(census.places[spared] - scene.struck[seed])
-        )
+        # A source may have the lower aircraft under its horizon.
+        lowest_m = _OF_ALTITUDE * scene.altitude_m[seed]
+        is_high = ~(scene.altitude_m < lowest_m)
+        high = spared[~(census.altitude_m[spared] < lowest_m)]
+        others_km = length(census.places[high] - scene.struck[seed])
+        circles = _Circles(scene, seed, scene.struck, others_km)
         apart_s = np.maximum(abs(scene.since - scene.since[seed]), _WITHIN_S[0])
         chances = 2 * SPELLS_PER_S * apart_s
         if scene.is_spoofed[seed]:
             rarity = max(_SPOOFS_PER_HOUR, scene.lone_spoofs_per_hour) / (3600 * SPELLS_PER_S)
             chances *= np.where(scene.is_spoofed, rarity * scene.falsehoods.chances(seed), 1.0)
         for chance in _CHANCES if scene.is_spoofed[seed] else _CHANCES[-len(_WITHIN_S) :]:
-            yield circles.densest(free & scene.is_news & (chances <= 1.001 * chance), chance)
+            yield circles.densest(
+                free & is_high & scene.is_news & (chances <= 1.001 * chance), chance
+            )
     if not scene.is_counted:
         return
     free &= scene.goes_on
@@ -86,6 +92,9 @@ class _Circles:
         self._scene, self._seed = scene, seed
         self._away_km = np.maximum(length(places - places[seed]), _NARROWEST_KM)
         self._away_km[seed] = 0.0
+        # Those that an event already explains could have had spells of their own too.
+        taken = scene.affected[scene.events[scene.affected] != ""]
+        spared_km = np.append(spared_km, length(scene.present[taken] - places[seed]))
         self._spared = len(spared_km)
         self._spared_km = np.sort(spared_km[spared_km <= REACH_KM])
 
@@ -100,15 +109,11 @@ class _Circles:
         # The one in the middle was picked for being struck, so it is left out of the sum.
         elsewhere = len(self._scene.one_each(np.flatnonzero(chosen))) - struck
         beyond = elsewhere + self._spared - (every - struck)
-        if chance == STEADY_SHARE:  # that is an upper bound, so the rest of the sky can lower it
-            seen = (2 * elsewhere + chance * _PRIOR_AIRCRAFT) / (beyond + _PRIOR_AIRCRAFT)
-            usual = np.clip(seen, chance / 3, 2 * chance)
-        else:
-            usual = np.clip(elsewhere / np.maximum(beyond, 1), chance, min(_TROUBLED * chance, 0.3))
+        # The rest of the sky shows what chance is here, as far as it has enough aircraft to.
+        seen = (2 * elsewhere + _PRIOR_SPELLS) / (beyond + _PRIOR_SPELLS / chance)
+        usual = np.clip(seen, chance / 3, min(_TROUBLED * chance, max(chance, 2 * STEADY_SHARE)))
+        least = 2 * chance if chance == STEADY_SHARE else min(LEAST_SHARE, 60 * chance)
         chances = np.append(1.0, scipy.special.bdtrc(struck[1:] - 2, every[1:] - 1, usual[1:]))
-        chances[
-            struck
-            < np.maximum(min(LEAST_SHARE, 60 * chance), 2 * np.maximum(usual, chance)) * every
-        ] = 1.0
+        chances[struck < np.maximum(least, 2 * usual) * every] = 1.0
         widest_km = away_km[len(away_km) - 1 - np.argmin(chances[::-1])]
         return float(chances.min()), rows[self._away_km[rows] <= widest_km]

@@ -31,7 +31,7 @@ SAME_STROKE_S: Final = 3 * BURST_S
 """Spells that began within this of one another may have been struck as one source came on."""
 
 _WIDEST_KM = 460.0  # no transmitter on the ground strikes further off, whatever the refraction
-_USUAL_PER_S = 0.3 * SPELLS_PER_S  # how often aircraft really have spells of their own
+_FAR_KM = 250.0  # at twice this distance, half as much clean traffic parts two places
 _FRINGE, _FRINGE_KM = 1.3, 60.0  # a source strikes a few aircraft this far beyond most
 
 
@@ -83,20 +83,22 @@ class Source(NamedTuple):
 def area_of(scene: Scene, rows: Array) -> Area:
     """Returns the circle in which these were struck, or else heard.
 
-    In time an event gathers some spells that are their aircraft's own. So the circle ends where
-    there are no more than chance would give.
+    In time an event gathers some spells that are their aircraft's own. So later ones widen the
+    circle only as far as there are more than chance would give.
     """
     rows = rows[scene.is_witnessed[rows]] if scene.is_witnessed[rows].any() else rows
-    placed = rows[scene.is_placed[rows] | scene.is_spoofed[rows]]
+    placed = rows[scene.is_placed[rows]]
     if len(placed) < min(FEWEST, len(rows)):
         lat, lon, radius_km = circle(scene.struck[rows])
         return Area(lat, lon, max(radius_km, HEARD_WITHIN_KM))
-    places = scene.struck[placed]
-    middle = np.median(places, axis=0)
-    order = np.argsort(away_km := length(places - middle), kind="stable")
-    spared = np.sort(length(scene.census.places - middle)).searchsorted(away_km[order])
-    excess = np.arange(len(order)) - spared * _USUAL_PER_S * np.ptp(scene.since[placed])
-    return Area(*circle(places[order[: max(int(excess.argmax()) + 1, FEWEST)]]))
+    places, since = scene.struck[placed], scene.since[placed]
+    middle, is_first = np.median(places, axis=0), since <= _onset(scene, placed) + SAME_STROKE_S
+    away_km = length(places - middle)
+    later_km = np.sort(np.append(away_km[~is_first], 0.0))
+    spared = np.sort(length(scene.census.places - middle)).searchsorted(later_km)
+    excess = np.arange(len(later_km)) - spared * SPELLS_PER_S * np.ptp(since)
+    is_own = away_km <= max(later_km[excess.argmax()], away_km[is_first].max())
+    return Area(*circle(places[is_own]))
 
 
 def find_crowd(scene: Scene, seed: int, free: Array) -> Array:
@@ -119,12 +121,15 @@ def source_of(scene: Scene, crowd: Array, sources: Iterable[Source]) -> Source |
     for source in sorted(sources, key=lambda each: area.apart_km(each.area)):
         if area.apart_km(source.area) > 2 * REACH_KM + source.area.radius_km:
             continue
-        is_alike = np.median(scene.falsehoods.odds(crowd, source.members)) >= ALIKE_ODDS
+        odds = np.median(scene.falsehoods.odds(crowd, source.members))
         was_seen = bool(source.was_seen(scene, onset))
-        if abs(onset - source.since) <= SAME_STROKE_S or (is_alike and was_seen):
+        if abs(onset - source.since) <= BURST_S or (odds >= ALIKE_ODDS and was_seen):
             may_be = area.adjoins(source.area) or area.apart_km(source.area) <= _WIDEST_KM
-        elif is_sudden(scene, crowd):
-            may_be = area.is_concentric(source.area) and was_seen
+        elif is_sudden(scene, crowd) and onset > source.since + SAME_STROKE_S:
+            # A drag is found late, and its victims are dated by that.
+            is_drag = scene.falsehoods.is_small[crowd].all() and odds >= UNLIKE_ODDS
+            is_inside = is_drag and area.apart_km(source.area) <= source.area.radius_km
+            may_be = (is_inside or area.is_concentric(source.area)) and was_seen
         else:
             may_be = area.apart_km(source.area) <= source.area.fringe_km
         if may_be and not _is_parted(scene, source, area.middle, crowd):
@@ -132,12 +137,27 @@ def source_of(scene: Scene, crowd: Array, sources: Iterable[Source]) -> Source |
     return None
 
 
+def start_of(scene: Scene, members: Array) -> float:
+    """Returns when its first victim was struck. One that only came just before a stroke is not."""
+    since = scene.since[members]
+    if is_sudden(scene, members):
+        is_early = since < _onset(scene, members) - BURST_S
+        odds = scene.falsehoods.odds(members[is_early], members[~is_early])
+        since = np.append(since[~is_early], since[is_early][odds >= ALIKE_ODDS])
+    return float(since.min())
+
+
+def timely(scene: Scene, crowd: Array, source: Source) -> Array:
+    """Leaves out of a crowd any few that began before its source did."""
+    is_timely = scene.since[crowd] >= source.since - BURST_S
+    return np.asarray(crowd[is_timely]) if is_timely.mean() > 0.5 else crowd
+
+
 def is_early(scene: Scene, crowd: Array, sources: Iterable[Source], now: float) -> bool:
-    """Whether a crowd should wait, as it may be the far side of a source that has just come on."""
+    """Whether a crowd should wait, as it may be only the first few of a known source's stroke."""
     area = area_of(scene, crowd)
     return now < _onset(scene, crowd) + RIPE_S and any(
-        now < each.news.marked_at.time + RIPE_S and area.apart_km(each.area) <= 2 * REACH_KM
-        for each in sources
+        area.apart_km(each.area) <= 2 * REACH_KM for each in sources
     )
 
 
@@ -207,7 +227,7 @@ def _point(lat: float, lon: float) -> Array:
 
 def _onset(scene: Scene, rows: Array) -> float:
     """A few that were broken already do not change this."""
-    return float(np.quantile(scene.since[rows], 0.25, method="lower"))
+    return float(np.sort(scene.since[rows])[(len(rows) - 1) // 4])
 
 
 def _with_its_stroke(scene: Scene, crowd: Array, free: Array) -> Array:
@@ -249,4 +269,5 @@ def _on_its_side(scene: Scene, crowd: Array, seed: int) -> Array:
 def _is_parted(scene: Scene, source: Source, place: Array, rows: Array) -> bool:
     exposed, area = scene.exposed(np.append(source.members, rows)), source.area
     wide_km = min(area.radius_km, area_of(scene, rows).radius_km) / 2
-    return Corridor(scene, exposed, area.middle, place, wide_km).dip().parts
+    log_odds = Corridor(scene, exposed, area.middle, place, wide_km).dip().log_odds
+    return log_odds * max(math.dist(area.middle, place) / _FAR_KM, 1.0) >= PARTING_LOG_ODDS

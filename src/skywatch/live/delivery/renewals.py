@@ -21,11 +21,11 @@ def renewal_by(scene: Scene, source: Source, joining: Array) -> Renewal | None:
     if len(spoofed) and news.summary.spoofed_count == 0:
         return "spoofs"
     began = float(scene.since[joining].max())
+    has_lost_fix = any(scene.spells[row].effect == "no_fix" for row in joining.tolist())
+    if has_lost_fix and news.summary.kind == "spoofing" and began > source.since + BURST_S:
+        return "jams"
     if began <= news.marked_at.time + SAME_STROKE_S:
         return None
-    has_lost_fix = any(scene.spells[row].effect == "no_fix" for row in joining.tolist())
-    if has_lost_fix and news.summary.kind == "spoofing":
-        return "jams"
     if len(spoofed) and np.median(scene.falsehoods.odds(spoofed, source.members)) < UNLIKE_ODDS:
         return "spoofs"
     is_plain = len(spoofed) or len(joining) >= FEWEST  # a lone loss may be the aircraft's own

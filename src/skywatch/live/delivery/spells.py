@@ -48,7 +48,8 @@ class Followed:
     heard_at: float = 0.0  # under this effect or not
     course: tuple[float, float] = (math.nan, math.nan)  # degrees a second, as it was struck
     is_provisional: bool = False  # it has stopped all ADS-B, so this is a spell only in an event
-    is_repeated: bool = False  # it has lost its fix before, and no event explained that
+    was_off: bool = False  # at its last listing
+    is_repeated: bool = False  # it has had such a spell before, and no event explained that
     promised: str | None = None  # the event that its alert named, which it is about to join
     alert: Alert | None = None  # the newest that found it suspect
     witnesses: float = 0.0  # of its suspect messages, on average
@@ -63,6 +64,7 @@ class Spells:
         self._unplaced: dict[int, Followed] = {}  # those that have just recovered, by aircraft
         for spell in saved:
             self._begin(copy(spell)).saved = spell
+            self.followed[spell.key].is_provisional = not spell.witnessed
 
     def take_alert(self, alert: Alert) -> Followed:
         """Returns the spell that the alert tells of."""
@@ -185,16 +187,18 @@ class Spells:
             or (since < each.spell.last_seen and each.spell.ending != "recovered")
         )
         if not (each and is_same):
-            is_explained = each and each.spell.area_event
+            is_repeated = not each.spell.area_event if each else row["again"]
             each = self._begin(Spell(f"{row['aircraft']:06x}", effect, since, time, heard=heard))
             each.spell.seen_to_begin, each.is_provisional = row["lost_there"], True
-            each.is_repeated = row["again"] and not is_explained
+            each.is_repeated = is_repeated
         spell, is_degraded = each.spell, effect == "degraded"
         spell.last_seen, spell.ending = max(spell.last_seen, time), None
-        spell.witnessed |= row["witnesses"] > 1 and not row["adsb_off"]
+        # As ADS-B is switched on again, other frames may come just before the first position.
+        each.is_provisional &= row["adsb_off"] or each.was_off
+        each.was_off = row["adsb_off"]
+        spell.witnessed |= row["witnesses"] > 1 and not each.is_provisional
         spell.flew_at(_feet(row["altitude_m"]))
         each.heard, each.heard_at = heard, spell.last_seen
-        each.is_provisional &= row["adsb_off"]
         if row["callsign"]:
             spell.callsign = _callsign_of(row["callsign"])
         if row["fix_time"] and (is_degraded or (row["lost_there"] and math.isnan(each.course[0]))):
@@ -248,7 +252,7 @@ class Spells:
 
 
 def is_shown(each: Followed) -> bool:
-    return not each.is_provisional or bool(each.spell.area_event)
+    return not each.is_provisional or bool(each.spell.area_event or each.saved)
 
 
 def _has_recovered(each: Followed, clean_at: float) -> bool:

@@ -11,7 +11,7 @@ from skywatch.base.jit import Array
 from skywatch.formats.alerts import AreaEvent, EventNews, Extent, Notice
 from skywatch.formats.spells import Spell
 from skywatch.live.delivery import grouping
-from skywatch.live.delivery.crossings import PER_VICTIM, Crossings
+from skywatch.live.delivery.crossings import Crossings
 from skywatch.live.delivery.crowds import BURST_S
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.footprints import Footprints
@@ -54,8 +54,10 @@ class Watch:
             self._tried[scene.spells[seed].key] = now
             if len(crowd := grouping.find_crowd(scene, seed, scene.events == "")):
                 source = grouping.source_of(scene, crowd, sources := self._sources(scene))
-                if source or not grouping.is_early(scene, crowd, sources, now):
-                    self._join(scene, source or self._found(scene, crowd, seed, now), crowd, now)
+                if source:
+                    self._join(scene, source, grouping.timely(scene, crowd, source), now)
+                elif not grouping.is_early(scene, crowd, sources, now):
+                    self._join(scene, self._found(scene, crowd, seed, now), crowd, now)
         sources, nearest = self._sources(scene), dict[int, tuple[float, int]]()
         for number, source in enumerate(sources):
             rows, doubts = grouping.candidates(scene, source, scene.events == "", now)
@@ -159,8 +161,6 @@ class Watch:
             "spoofed_from": float(scene.since[rows].min(initial=summary.spoofed_from)),
             "incident_count": summary.incident_count + len(incidents),
         }
-        if not news.calm:
-            changes["spoofed_until"] = float(scene.since[rows].max(initial=summary.spoofed_until))
         if heir_of:
             other = self._areas.events[heir_of]
             gained, told = other.aircraft, other.summary
@@ -169,11 +169,11 @@ class Watch:
             news = replace(news, operators=news.operators | other.news.operators)
             renewal = "grew" if other.told else None  # its mark was not made for the other
         members = np.union1d(source.members, rows)
+        if len(members) and self._areas.events[summary.area_event].told is None and not heir_of:
+            changes["spoofed_from"] = grouping.start_of(scene, members)
         if len(members):
             changes |= _placed(grouping.area_of(scene, members))
-        struck = len(scene.one_each(rows[scene.is_news[rows] & ~scene.has_recovered[rows]]))
-        unharmed = 0.0 if renewal else max(news.unharmed - PER_VICTIM * struck, 0.0)
-        news = self._tell(replace(news, unharmed=unharmed), changes, gained)
+        news = self._tell(replace(news, unharmed=0.0) if renewal else news, changes, gained)
         affected = len(scene.one_each(members[scene.goes_on[members]]))
         extent = Extent(now, affected, *Source(news, members).area)
         if scene.since[rows].min(initial=now) <= news.marked_at.time + SAME_STROKE_S:
@@ -210,7 +210,7 @@ class Watch:
         reading, until = self._crossings[name].read(scene, source), summary.spoofed_until
         spells = [scene.spells[row] for row in members.tolist()]
         self.footprints.take(scene, name, reading.affected)
-        if not reading.is_calm:
+        if reading.is_seen:
             until = float(scene.last_seen[reading.affected].max(initial=until))
         elif reading.released and (not news.calm or abs(reading.released - until) <= BURST_S):
             until = reading.released
