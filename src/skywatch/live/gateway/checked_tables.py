@@ -5,6 +5,7 @@ its row from a search, and so from its checksum. So the tables and indexes whose
 are kept twice, and each search is made in both.
 """
 
+import functools
 import re
 import sqlite3
 import zlib
@@ -37,6 +38,7 @@ def sound(row: Sequence[Any] | None) -> Sequence[Any]:
     return row[:-1]
 
 
+@functools.lru_cache(1024)
 def _twice(sql: str) -> tuple[str, str]:
     return sql.replace("#", ""), sql.replace("#", "_again")
 

@@ -300,13 +300,18 @@ class AlertTables(CheckedTables):
         known = self._spell(name := version.key)
         spell = version.after(known) if known else version
         self._replace("spells#", "name", name, _encode(spell))
+        operators = spell.operators
+        added = operators - known.operators if known else operators
         is_same_span = known and known.until == spell.until
-        untold = spell.operators - known.operators if known and is_same_span else spell.operators
-        self._add_span("spell", name, untold, spell.since, spell.until)
-        if not known or (known.callsign, known.area_event) != (spell.callsign, spell.area_event):
+        self._add_span(
+            "spell", name, added if is_same_span else operators, spell.since, spell.until
+        )
+        is_same_event = known and known.area_event == spell.area_event
+        if not (known and is_same_event and known.callsign == spell.callsign):
             self._label(name, spell.aircraft, spell.callsign, spell.area_event)
-        for operator in spell.operators if spell.area_event else ():
-            self._insert("members#", spell.area_event, operator, spell.aircraft, time, name)
+        if spell.area_event:
+            for operator in added if is_same_event else operators:
+                self._insert("members#", spell.area_event, operator, spell.aircraft, time, name)
 
     def _add_notice(self, notice: Notice, time: float) -> None:
         event, name = notice.event, notice.event.area_event
