@@ -27,7 +27,7 @@ We took 0.9, and 600 m + 8 sigma. Asking for more gives up much airspace for lit
 | **the calibrator** | It takes a thread there. The standby calls the roll too, so a takeover knows who was listening. |
 
 **Who is listening.** The engine's spans of listening need frames, so every receiver under an empty sky would have gone blind each night. The ingest nodes' reports also say who is connected and idle.
-Such a receiver counts until an aircraft flies in its sight.
+Such a receiver counts until it is [shown to be deaf](#who-is-deaf).
 
 **What is lost.** Comparing each map with the last would also fire when learning lowers an optimistic first guess. So a cell is lost if it is blind now, and would be well heard under the *same* model
 by those who listened in the last hour. That needs no state for each cell, and no timer against flicker.
@@ -47,3 +47,34 @@ and a test moves every site within its square and gets the same map. All the fig
 | redrawing that in Chromium | 0.1 to 0.4 s |
 
 On a cluster of 60 receivers, the console alarmed 12.5 and 15.5 s after their feeder was killed, in two runs.
+
+## Who is deaf
+
+**Problem.** Receivers that fell silent but stayed connected left half of their gap drawn as heard. Each counted until an aircraft came within 120 km, and an outage hides its own aircraft.
+
+**Rule.** The model that draws the map also says how likely a working receiver is to hear none of the aircraft of the last 15 s. Under one in ten, it is deaf. So are those within 300 km that last sent
+within a round of it. This is the share of the lost airspace that the map showed after a minute, for a patch of 15% of the receivers, on seeds 1 and 2.
+
+| rule | 600 aircraft | 120 | 15 |
+| --- | --- | --- | --- |
+| an aircraft within 120 km | 84%, 96% | 39%, 75% | 0, 3% |
+| by the model, under 0.1 | 98%, 100% | 83%, 99% | 3%, 25% |
+| by the model, under 0.3 | 100%, 100% | 87%, 99% | 9%, 50% |
+| under 0.1, and those that fell silent with it | 100%, 100% | 100%, 100% | 66%, 98% |
+| under 0.03, likewise | 100%, 100% | 100%, 100% | 66%, 94% |
+
+The model alone gains little at night, since two receivers that still count at the edge cover a wide patch. We first took 0.03 as the more careful. But an untaught model is never that sure, so one aircraft
+straight overhead would have shown nothing, and a test caught that.
+
+On fresh seeds (`python -m benchmarks.silent_receivers --seeds 9401 9402 9403`, with the rest of d751e578), after 25 s. Each cell is before; after.
+
+| aircraft | in one patch | a third in a patch | false alarms, and hours |
+| --- | --- | --- | --- |
+| 600 | 48%; 100% | 65%; 99% | 0; 0 in 0.25 |
+| 120 | 19%; 100% | 23%; 98% | 0; 0 in 0.4 |
+| 15 | 4%; 79% | 13%; 87% | 0; 0 in 1.5 |
+| 4 | 0; 10% | 0; 2% | 0; 0 in 3 |
+
+With four aircraft most receivers were already idle, and nothing that they send changes when they go deaf. A scattered outage still opens about two gaps, as it does when its receivers are unplugged.
+
+**Cost.** A round of 60,000 receivers took 0.04 s, and now takes 0.02 s, or 0.19 s if half of them are silent and not yet known to be deaf.

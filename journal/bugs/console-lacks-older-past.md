@@ -1,11 +1,11 @@
-# The console has no trails from before it opened, and no old gaps
+# The console has no trails from before it opened
 
-Found by an independent test of the pages in a browser.
+**Open.** Found by an independent test of the pages in a browser.
 
-**How it shows.** A console that opens during a jam draws the same places as any other, but its trails take two minutes to fill. History lists a gap only until 10 minutes after it ends, and says so.
+**How it shows.** A console that opens during a jam draws the same places as any other, but its trails take two minutes to fill.
 
-**Cause.** The stream has only the present, and no query finds past gaps. `export tracks` and `/v1/coverage/notices` have both.
+**Cause.** The stream has only the present. `export tracks` has the past, but takes seconds.
 
-**Not yet tried.** Reading those from the page.
+**Cured in part.** History used to list a gap only until 10 minutes after it ended. Gaps are now [searched](../searching-by-overlap.md) like incidents.
 
 **Test.** `test_a_console_that_opens_late_has_the_trails_too` in tests/live/console/test_ages.py is expected to fail.

@@ -16,7 +16,7 @@ It does not hold up probation. The advice on a misplaced, rough or moving site n
 | on probation, in one audition | 15 of 36 | 0 of 39 |
 | past it | 24 of 27 | 0 of 198 |
 
-Where no aircraft passes steeply overhead, a minute cannot show the height, and the page says nothing of it. The three missed past probation were 800 m out.
+Where no aircraft passes steeply overhead, a minute cannot show the height, and a later test met one that was 1,644 m out under "There is nothing to fix". So the page no longer says that: it says that no fault was found, gives the height, and asks its owner to check it. The three missed past probation were 800 m out.
 
 **Cost.** Three fits in an audition, where there were two.
 
