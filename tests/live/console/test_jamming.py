@@ -151,3 +151,18 @@ async def test_two_jams_are_two_alarms_with_their_own_aircraft_and_marks(opened)
         await expect(page.locator("#event #no-fix li")).to_have_count(count)
         await page.get_by_role("button", name="Acknowledge").click()
         await expect(page.locator("#news a")).to_have_text(left)
+
+
+async def test_a_victim_that_outlasts_its_acknowledged_event_has_a_card_and_no_alarm(opened):
+    rig, page = opened
+    await say(rig, *ring(12, "opened"))
+    await page.goto("/#token=west")
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page.locator("article h3")).to_contain_text("acknowledged")
+    answer = await (await rig.gateways[0].get("/v1/area-events")).json()
+    answer["area_events"][0] |= {"state": "ended", "ending": "recovered"}
+    await page.route("**/v1/area-events", lambda route: route.fulfill(json=answer))
+    await page.wait_for_timeout(1000)
+    await say(rig, replace(ring(12, "updated")[0], callsign="FIN7", renewed=time.time()))
+    await expect(page.locator("article", has_text="FIN7")).to_contain_text("Out by")
+    assert await page.title() == "Skywatch"

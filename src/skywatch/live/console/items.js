@@ -47,10 +47,13 @@ export function itemsOf(incidents, events, gaps = []) {
   for (const [key, event] of events) {
     if (isJamming(event)) items.set(key, { key, event, incidents: [] });
   }
-  for (const incident of incidents) {
+  for (let incident of incidents) {
     let event = events.get(incident.area_event);
-    // An aircraft that is spoofed again must not hide in an event that is over.
-    if (event?.state === "ended" && lastSuspect(incident) > event.issued) event = undefined;
+    // An aircraft that stays spoofed must not hide in an event that is over, whose mark it keeps.
+    if (event?.state === "ended" && lastSuspect(incident) > event.issued) {
+      if (event.mark && !incident.mark) incident = { ...incident, mark: event.mark, lapsed_mark: null };
+      event = undefined;
+    }
     const key = event?.area_event ?? incident.incident;
     if (!items.has(key)) items.set(key, { key, event, incidents: [] });
     items.get(key).incidents.push(incident);

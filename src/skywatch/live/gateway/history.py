@@ -19,8 +19,6 @@ from skywatch.live.gateway.searches import Search, SpellSearch, Window, callsign
 from skywatch.migrations.spells import spells_in
 from skywatch.storage.log import Entry
 
-__all__ = ["ANY_FILE", "FILE", "AlertTables", "Search", "Window"]
-
 FILE: Final = "history-6.sqlite"
 """The number changes with the tables, since a new file is simply filled from the log."""
 ANY_FILE: Final = "history-*.sqlite*"
