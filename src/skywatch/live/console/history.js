@@ -56,7 +56,7 @@ export class HistoryPage {
     return {
       since,
       incidents,
-      spells: [...spells.values()].filter(({ incident }) => !incident),
+      spells: [...spells.values()].filter(({ effect }) => effect !== "spoofed"),
       events: await this.#events(this.#isNarrow ? [area_event?.toLowerCase()] : grouped, noticed),
       gaps: [...all("gaps"), ...all("ended")],
       next: Math.max(0, ...all("next")),
