@@ -99,6 +99,15 @@ def test_a_formation_that_switches_adsb_off_has_spells_only_in_an_event_that_oth
     assert named & {*range(1, 9)} == {5, 6, 7, 8}
 
 
+def test_a_formation_that_loses_its_fix_together_is_no_event():
+    sky = Airspace(100, 400)
+    sky.at[:6], sky.km_s[:6] = 0.3 * np.arange(6), KM_S
+    sky.stuck[:6] = True
+    sky.discs.append(Disc(1, 2))
+    sky.run(30)
+    assert len(sky.spells) == 6 and not sky.notices
+
+
 @pytest.mark.parametrize("effect", ["no_fix", "spoofed"])
 def test_a_victim_that_stays_wrong_neither_keeps_its_event_open_nor_widens_it(effect):
     sky = Airspace(150, 500)

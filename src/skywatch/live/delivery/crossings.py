@@ -56,7 +56,8 @@ class Crossings:
         is_there &= scene.is_tracked[members] | (
             length(scene.heard[members] - area.middle) <= area.radius_km + 1.5 * HEARD_WITHIN_KM
         )
-        there, inside = members[is_there], self._exposed_inside(scene, members, area)
+        there = members[is_there & scene.is_witnessed[members]]
+        inside = self._exposed_inside(scene, members, area)
         affected, share = scene.one_each(there[scene.goes_on[there]]), news.share
         if news.unharmed < 1 and scene.is_counted and len(affected):
             struck = (length(scene.present[affected] - area.middle) <= area.radius_km).sum()

@@ -29,7 +29,8 @@ _SPOOFS_PER_HOUR = 0.4  # unless the sky shows more; lone spoofs are rarer than 
 _OF_ALTITUDE = 0.5
 _PRIOR_SPELLS = 3.0
 _TROUBLED = 8.0  # chance is up to this many times likelier, if the rest of the sky shows that
-_NARROWEST_KM = 15.0  # a formation is not alone in its circle
+_FORMATION_KM = 2.5  # aircraft that fly together meet the same trouble, and so count as one
+_NARROWEST_KM = 15.0
 _HEARD_BLUR_KM = 50.0  # the middle of several hearers scatters less than one hearer does
 _UNHEARD_BLUR_KM = 300.0  # as far as an aircraft may be from its receivers
 
@@ -90,7 +91,9 @@ class _Circles:
 
     def __init__(self, scene: Scene, seed: int, places: Array, spared_km: Array) -> None:
         self._scene, self._seed = scene, seed
-        self._away_km = np.maximum(length(places - places[seed]), _NARROWEST_KM)
+        away_km = length(places - places[seed])
+        self._is_wingman = (away_km < _FORMATION_KM) & scene.is_placed & ~scene.is_spoofed
+        self._away_km = np.maximum(away_km, _NARROWEST_KM)
         self._away_km[seed] = 0.0
         # Those that an event already explains could have had spells of their own too.
         taken = scene.affected[scene.events[scene.affected] != ""]
@@ -100,6 +103,7 @@ class _Circles:
 
     def densest(self, chosen: Array, chance: float) -> tuple[float, Array]:
         """Returns how likely the densest is, if each aircraft has this chance, and its rows."""
+        chosen &= ~self._is_wingman
         chosen[self._seed] = True
         rows = np.flatnonzero(chosen & (self._away_km <= REACH_KM))
         rows = rows[np.argsort(self._away_km[rows], kind="stable")]
