@@ -305,8 +305,8 @@ BUGS = {
         "closes when cleared",
         "long-freeze-machine",
         "live/delivery/dispatch.py",
-        "if name in self.closed or",
-        'if change.state == "closed" or name in self.closed or',
+        "if change.incident not in self.closed and",
+        'if change.state != "closed" and change.incident not in self.closed and',
     ),
     "acks are not kept": Bug(
         "each alert once",
@@ -319,9 +319,9 @@ BUGS = {
         "alerts are kept",
         "crash-every-dispatcher",
         "live/delivery/tenure.py",
-        "excerpt.parts:\n            self._deliver",
+        "excerpt.parts:\n            self._dispatching.take",
         "[p for p in excerpt.parts if self._node.now() - p.outcome.issued < 5]:\n"
-        "            self._deliver",
+        "            self._dispatching.take",
     ),
     "webhooks skip alerts": Bug(
         "webhooks get every alert",
