@@ -30,3 +30,6 @@ In exchange a member alarms by itself if it [strays](event-swallows-spoof.md).
 The test's last step had expected any renewed member to alarm, which is this bug. It now expects quiet, and then an alarm once that member is sent far away.
 
 **Tests.** `test_an_acknowledged_jam_is_quiet_as_more_aircraft_join` in tests/live/console/test_truth.py, and `test_an_event_that_keeps_growing_stays_acknowledged` in test_jamming.py beside it.
+
+**It came back again.** An independent test of the console acknowledged a jam that froze 300 aircraft. 30 of them alarmed as strays, since that was decided afresh on each request, and a false second event opened.
+[Events were rebuilt on spells](../spells-and-events.md): membership is saved, and there are no strays. `test_a_mark_covers_later_victims_and_lapses_when_the_source_resumes`, in tests/live/delivery/test_sources.py, holds that.

@@ -11,6 +11,6 @@ The one on duty now appends it to a ledger. That costs one more Raft group and a
 **Limit.** An idle receiver behind a hub counts as gone, so a hub's quiet night can open a gap. So can traffic that vanishes in mid-air all at once, as when a test's feed ends.
 Receivers that have gone, or gone deaf, send the same bytes, and there the gap is right. A false gap is safer than blind airspace shown as covered.
 
-**Tests.** `test_a_new_dispatcher_counts_a_flight_again_only_in_its_next_cell` in tests/live/delivery/test_flights.py, and
+**Tests.** `test_a_new_dispatcher_counts_a_flight_again_only_in_its_next_cell` in tests/live/delivery/test_passes.py, and
 `test_a_surveyor_on_a_new_machine_misses_those_who_went_before_it_came` in tests/live/gateway/test_coverage.py.
 `test_a_sky_that_empties_at_once_cannot_be_told_from_receivers_that_go_deaf` in tests/core/coverage/test_coverage.py stages the limit.

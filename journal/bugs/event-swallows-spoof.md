@@ -44,4 +44,6 @@ Holding those that began with the rest to the same rule alarmed 11 more of 1,230
 Such an aircraft has the same alerts as one of the event's own, and no answer suits both. It is alerted on every stream, and listed on the event's card, but sounds no second alarm.
 
 **Tests.** `test_a_new_spoof_where_a_jam_was_acknowledged_has_its_own_card` in tests/live/console/test_truth.py. In tests/live/delivery/test_area_events.py,
-`test_an_event_does_not_speak_for_another_spoof`, `test_a_spoof_that_is_only_roughly_like_an_events_strays`, and for the limit the one after that.
+`test_an_event_does_not_speak_for_another_spoof`, and for the limit `test_a_newcomer_that_is_sent_to_the_events_place_is_taken_for_its_victim`.
+
+[Events were rebuilt on spells](../spells-and-events.md), and manners and strays went. A lone spoof now joins by the odds of its false place or bearing, and stays out of an event that only jams. One on the event's bearing and within four times its offset joins, as does one whose claim is not decoded yet. Among 20 unrelated attacks a minute, 20 of 188 joined a jam's event, and none of 198 formed one by themselves.

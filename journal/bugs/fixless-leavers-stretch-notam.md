@@ -7,4 +7,6 @@ Found by an independent test of reports. Three of a 35 km jam's eleven aircraft 
 **Fix.** It is left out if an aircraft that the event spared was nearer to it than the struck circle is. Leaving out all that lie far from that circle would shrink the NOTAM of a wide jam over one airway, which is the worse error.
 Where nothing else flies, the two look alike, and the wider area stands.
 
-**Test.** `test_aircraft_that_fly_off_with_no_fix_count_unless_others_there_have_one` in tests/live/gateway/test_reports.py.
+**Test.** `test_a_victim_that_stays_wrong_neither_keeps_its_event_open_nor_widens_it` in tests/live/gateway/test_reports.py.
+
+[Events were rebuilt on spells](../spells-and-events.md), and a report's area is now only where aircraft were struck. That test is in tests/live/delivery/test_sources.py.

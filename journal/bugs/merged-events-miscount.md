@@ -11,4 +11,4 @@ alerts may be taken before its notices, so an incident that left an ended event 
 
 An event that was saved by an earlier release does not know how many of its incidents had closed by then.
 
-Test: `test_a_merged_event_keeps_its_counts_and_its_heir_gains_them_all` in tests/live/delivery/test_area_events.py.
+Test: `test_of_two_announced_events_that_meet_the_younger_merges_and_its_heir_gains_its_counts` in tests/live/delivery/test_area_events.py.

@@ -6,4 +6,6 @@ Found by an independent test of the console, 5,700 ft out. The first answer was 
 
 **Fix.** A flight that has sent no level while affected has null levels.
 
-**Test.** `test_a_level_from_before_the_jam_is_not_a_flights_level` in tests/live/delivery/test_flights.py.
+**Test.** `test_an_aircraft_that_gives_no_altitude_has_the_level_at_which_it_was_struck` in tests/live/delivery/test_spells.py.
+
+[Events were rebuilt on spells](../spells-and-events.md), and a spell now has the level at which it was struck. That left a quarter of a report's flights no longer blank. A track point's altitude may still be that level, so a flight's later levels are only as fresh as its last broadcast.

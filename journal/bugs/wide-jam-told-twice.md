@@ -6,4 +6,6 @@ Found by the first run of tests/cluster/test_story.py. Ten aircraft lost their f
 
 **Fix.** It also takes in aircraft within 400 km of its middle that lost their fix within 5 s of its beginning. Events that began together merge across 200 km.
 
-**Test.** `test_aircraft_that_lose_their_fix_at_once_on_both_sides_of_a_jammer_are_one_event` in tests/live/delivery/test_jamming.py.
+**Test.** `test_clean_traffic_between_makes_two_events_unless_it_may_be_under_the_horizon` in tests/live/delivery/test_jamming.py.
+
+[Events were rebuilt on spells](../spells-and-events.md). Spells that began together are now one event unless clean traffic parts them.

@@ -31,7 +31,7 @@ class Airspace(Desk):
         rng, self.now, self.discs = np.random.default_rng(seed), float(BEGAN), [*discs]
         self.at = rng.uniform(-across_km / 2, across_km / 2, (count, 2)) @ [1, 1j]
         self.km_s = KM_S * np.exp(2j * np.pi * rng.random(count))
-        self.stuck, self.adsb_off = np.zeros((2, count), bool)  # the first never recover
+        self.stuck, self.immune, self.adsb_off = np.zeros((3, count), bool)
         self.effects = np.full(count, "", object)
         self._rows, self._told = np.zeros(count, NO_FIX), np.zeros(count)
         self._rows["aircraft"], self._rows["witnesses"] = np.arange(1, count + 1), 4
@@ -51,7 +51,7 @@ class Airspace(Desk):
         before, rows, now = self.effects, self._rows, self.now
         self.effects = np.where(self.adsb_off, "no_fix", np.where(self.stuck, before, ""))
         for disc in self.discs:
-            self.effects[abs(self.at - disc.middle) < disc.radius_km] = disc.effect
+            self.effects[(abs(self.at - disc.middle) < disc.radius_km) & ~self.immune] = disc.effect
         lat, lon = degrees(self.at)
         new = (self.effects != before) & (self.effects != "")
         rows["since"][new], rows["lost_there"][new] = now - 1, now > BEGAN + STEP_S

@@ -135,6 +135,35 @@ def test_a_source_over_one_thin_airway_stays_one_event_between_its_victims():
     assert (event.state, event.aircraft_count) == ("opened", 8)
 
 
+@pytest.mark.xfail(reason="faint-sources-share-event", strict=True)
+def test_two_faint_sources_that_come_on_together_are_two_events():
+    sky = Airspace(300, 800)
+    sky.immune[100:] = True
+    sky.discs += Disc(-200, 160), Disc(200, 160)
+    sky.run(60)
+    assert len(sky.described()) == 2
+
+
+@pytest.mark.xfail(reason="neighbour-keeps-event-open", strict=True)
+def test_an_event_ends_though_another_source_holds_half_of_its_victims():
+    sky = Airspace(300, 800)
+    sky.discs.append(Disc(0, 200))
+    sky.run(60)
+    sky.discs[:] = [Disc(200, 220)]
+    sky.run(180)
+    assert [each.state for each in sky.described()] == ["ended", "opened"]
+
+
+def test_a_few_without_a_fix_from_the_start_may_be_broken_so_they_are_spells_and_no_event():
+    """One small jammer, and a fault in each of its victims, give the same outcomes."""
+    jammed = Airspace(400, 900, discs=[Disc(0, 55)])
+    places = Airspace(400, 900).at
+    broken = Airspace(400, 900, discs=[Disc(at, 3) for at in places[jammed.effects == "no_fix"]])
+    names = [sorted(each.aircraft for each in sky.spells if not each.ending) for sky in (jammed, broken)]
+    assert names[0] == names[1] and len(names[0]) >= 3
+    assert not jammed.notices and not broken.notices
+
+
 def test_a_storm_of_alerts_is_grouped_in_few_looks_and_names_its_event_at_once(monkeypatch):
     looks, group = [], watch.Watch.group
     monkeypatch.setattr(watch.Watch, "group", lambda *each: looks.append(group(*each)))
