@@ -56,7 +56,8 @@ def drawn(kind: str, rng: np.random.Generator) -> Footprint:
         struck &= rng.random(count) < rng.uniform(0.5, 1)
         if 4 <= struck.sum() <= (12 if kind == "few" else count):
             places = np.column_stack([at.imag, at.real]) / 111.2
-            return Footprint(places[struck].tolist(), places[~struck].tolist())
+            heights_m = np.append(height_m[struck], height_m[~struck]).astype(int).tolist()
+            return Footprint(places[struck].tolist(), places[~struck].tolist(), heights_m)
 
 
 def _anywhere(rng: np.random.Generator, count: int) -> Array:

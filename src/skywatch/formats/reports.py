@@ -66,6 +66,7 @@ class Footprint(msgspec.Struct, frozen=True, array_like=True):
 
     struck: list[tuple[float, float]]
     spared: list[tuple[float, float]]
+    heights_m: list[int | None] = []  # of the struck and then the spared, if they were saved
 
 
 class Account(msgspec.Struct, array_like=True):

@@ -159,7 +159,9 @@ def test_a_few_without_a_fix_from_the_start_may_be_broken_so_they_are_spells_and
     jammed = Airspace(400, 900, discs=[Disc(0, 55)])
     places = Airspace(400, 900).at
     broken = Airspace(400, 900, discs=[Disc(at, 3) for at in places[jammed.effects == "no_fix"]])
-    names = [sorted(each.aircraft for each in sky.spells if not each.ending) for sky in (jammed, broken)]
+    names = [
+        sorted(each.aircraft for each in sky.spells if not each.ending) for sky in (jammed, broken)
+    ]
     assert names[0] == names[1] and len(names[0]) >= 3
     assert not jammed.notices and not broken.notices
 

@@ -78,7 +78,18 @@ def test_a_spell_that_goes_unheard_ends_when_it_was_last_heard_and_can_go_on():
 def test_a_spell_does_not_last_through_the_silence_before_its_next_position():
     listed(desk := Desk(), 10)
     listed(desk, 60, regained=True)
-    assert desk.spells[0].until == BEGAN + 12
+    assert (desk.spells[0].until, desk.spells[0].ending) == (BEGAN + 10, "unheard")
+
+
+@pytest.mark.parametrize("silent_s", [30, 200])
+def test_a_spoof_that_stops_while_its_aircraft_is_unheard_is_not_heard_to_recover(silent_s):
+    (desk := Desk()).take(outcome(changes=[change(1, "opened", WEST, at=EAST)]))
+    spoofed_for(desk, 10)
+    desk.take(outcome(issued=desk.now + silent_s))
+    spoofed_for(desk, 30, Verdict.CLEAN)
+    desk.take(outcome(changes=[change(1, "closed", WEST, issued=desk.now)], issued=desk.now))
+    (told,) = (each.told() for each in desk.spells)
+    assert (told["until"], told["ending"], told["recovered_lat"]) == (BEGAN + 10, "unheard", None)
 
 
 def test_an_aircraft_that_gives_no_altitude_has_the_level_at_which_it_was_struck():

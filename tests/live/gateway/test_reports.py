@@ -125,8 +125,18 @@ def test_a_source_is_placed_closely_amid_traffic_and_widely_out_at_sea():
         )
         assert 111.2 * np.hypot(lat, 180 - abs(lon)) < radius_km <= either_km < 300
         radii_km.append(radius_km)
-    assert radii_km[0] < 140 < radii_km[1]
+    assert radii_km[0] < 100 and radii_km[1] > 1.25 * radii_km[0]
     assert locate(Footprint([WEST] * 3, []))[2] > 200
+
+
+def test_low_aircraft_that_are_struck_show_that_the_source_is_near_them():
+    rng = np.random.default_rng(0)
+    at, heights_m = rng.uniform(-6, 6, (600, 2)), rng.choice([500, 1500, 3000, 11_000], 600)
+    at, heights_m = at[at[:, 1] > 0.3], heights_m[at[:, 1] > 0.3]  # the rest is sea
+    struck = 111.2 * np.hypot(*at.T) < 4.12 * np.sqrt(heights_m)
+    places = at[struck].tolist(), at[~struck].tolist()
+    lat, lon, *radii_km = locate(Footprint(*places, [*heights_m[struck], *heights_m[~struck]]))
+    assert 111.2 * np.hypot(lat, lon) < 40 and radii_km[1] < locate(Footprint(*places))[3]
 
 
 def test_a_beamed_source_at_the_edge_of_what_it_struck_is_inside_its_region():

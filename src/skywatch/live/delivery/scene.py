@@ -1,7 +1,7 @@
 """The spells and the spared traffic at one moment, as columns. Places are `points`."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Final
 
@@ -10,6 +10,7 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.core.engine.sequencing.position.cpr import FOOT_M
 from skywatch.core.physics import FASTEST_M_S
+from skywatch.formats.reports import Place
 from skywatch.live.delivery.falsehoods import Falsehoods
 from skywatch.live.delivery.spells import QUIET_S, UNHEARD_S, Followed
 from skywatch.live.delivery.stories import length, points
@@ -83,6 +84,12 @@ class Scene:
         return self._lasts[:, 2]
 
     @cached_property
+    def last_altitude_m(self) -> Array:
+        """Or NaN."""
+        last_m = FOOT_M * self._lasts[:, 3]
+        return np.where(np.isnan(last_m), self.altitude_m, last_m)
+
+    @cached_property
     def is_tracked(self) -> Array:
         return np.asarray(self.last_placed >= self.last_seen - _TRACKED_S)
 
@@ -108,6 +115,12 @@ class Scene:
         return np.flatnonzero(~np.isin(self.census.aircraft, self.aircraft[self.goes_on]))
 
     @cached_property
+    def just_spared(self) -> Array:
+        """Without those that missed the last count, and so may have been struck since."""
+        times = self.census.time
+        return np.asarray(self.spared[times[self.spared] >= times.max(initial=0) - COUNTED_S])
+
+    @cached_property
     def lone_spoofs_per_hour(self) -> float:
         """For each aircraft, of late. It is far under one, unless there are many small spoofers."""
         is_lone = self.is_spoofed & (self.events == "") & (self.since > self.judged - _LATELY_S)
@@ -127,10 +140,8 @@ class Scene:
         """The spared aircraft that would have shown the effect of whatever struck these rows.
 
         Lower ones may be under its horizon, and a small spoof shows only where claims are checked.
-        One that missed the last count may have been struck since.
         """
-        census = self.census
-        spared = self.spared[census.time[self.spared] >= census.time.max(initial=0) - COUNTED_S]
+        census, spared = self.census, self.just_spared
         if len(known_m := self.altitude_m[rows][np.isfinite(self.altitude_m[rows])]):
             lowest_m = 0.8 * np.sort(known_m)[len(known_m) // 4]
             spared = spared[~(census.altitude_m[spared] < lowest_m)]
@@ -140,12 +151,13 @@ class Scene:
 
     @cached_property
     def _strikes(self) -> Array:
-        places = (each.struck for each in self.spells)
-        rows = [(at.lat, at.lon, at.time, at.altitude_ft) if at else _NOWHERE for at in places]
-        return np.array(rows, float).reshape(-1, 4)
+        return _table(each.struck for each in self.spells)
 
     @cached_property
     def _lasts(self) -> Array:
-        places = (each.last for each in self.spells)
-        rows = [(at.lat, at.lon, at.time) if at else _NOWHERE[:3] for at in places]
-        return np.array(rows, float).reshape(-1, 3)
+        return _table(each.last for each in self.spells)
+
+
+def _table(places: Iterable[Place | None]) -> Array:
+    rows = [(at.lat, at.lon, at.time, at.altitude_ft) if at else _NOWHERE for at in places]
+    return np.array(rows, float).reshape(-1, 4)

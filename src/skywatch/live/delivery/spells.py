@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Iterable
 from copy import copy
 from dataclasses import dataclass
-from typing import Any, Final
+from typing import Any, Final, Literal
 
 import numpy as np
 
@@ -55,6 +55,8 @@ class Followed:
     witnesses: float = 0.0  # of its suspect messages, on average
     acquittals: int = 0  # messages since the last of those, which about as many heard
     cleared: Place | None = None  # the first clean one
+    fell_silent: bool = False  # between that and the last suspect one
+    is_over: bool = False  # its aircraft has been found sound since
 
 
 class Spells:
@@ -72,7 +74,9 @@ class Spells:
         if not each:
             each = self._begin(told)
         elif alert.state == "closed":
-            each.spell.ending = each.spell.ending or told.ending
+            each.spell.ending = each.spell.ending or (
+                _ending(each) if alert.ending != "unheard" else told.ending
+            )
             each.spell.last_seen = max(each.spell.last_seen, alert.spoofed_until or 0.0)
         else:
             each = self._suspected(each, told.last_seen)
@@ -102,7 +106,7 @@ class Spells:
         for key, each in earlier._newest.items():
             if (own := self._newest.get(key)) and own.spell.key == each.spell.key:
                 ending, own.spell = own.spell.ending, each.spell.after(own.spell)
-                own.spell.ending = ending
+                own.spell.ending, own.heard_at = ending, max(own.heard_at, each.heard_at)
 
     def of_incident(self, name: str) -> Followed | None:
         """Returns its newest spell."""
@@ -155,6 +159,7 @@ class Spells:
         if before := self._newest.get(name):
             before.spell.ending = before.spell.ending or "unheard"
         each = Followed(spell, heard=spell.heard, heard_at=spell.last_seen)
+        each.is_over = spell.ending == "recovered"
         self.followed[spell.key] = self._newest[name] = each
         return each
 
@@ -170,8 +175,9 @@ class Spells:
             if not row["regained"]:
                 taken[number] = self._listed(each, effect, row).spell
             elif each and not each.spell.ending:
-                # After a silence, it may have had its fix for long.
-                seen = each.spell.last_seen
+                if time > (seen := each.spell.last_seen) + QUIET_S:  # it may have had it for long
+                    each.spell.ending = "unheard"
+                    continue
                 each.spell.last_seen = max(seen, min(time, seen + no_fix.EVERY_S))
                 each.spell.ending, self._unplaced[address] = "recovered", each
         if taken:
@@ -216,14 +222,15 @@ class Spells:
                 each = self._suspected(each, round(time, 3))
                 usual = each.witnesses or witnesses
                 each.witnesses = usual + (witnesses - usual) / _MESSAGES
-            elif not (revision or is_late or each.spell.ending == "recovered"):
+            elif not (revision or is_late or each.is_over):
+                each.fell_silent |= not each.cleared and time > each.heard_at + QUIET_S
                 each.heard_at = max(each.heard_at, time)
                 each.acquittals += witnesses >= max(_OF_WITNESSES * each.witnesses, 2)
                 if verdict == Verdict.CLEAN and not each.cleared:
                     each.cleared = _place(time, lat, lon, 0.0, math.nan)
                 if _has_recovered(each, time if verdict == Verdict.CLEAN else 0.0):
-                    each.spell.ending = "recovered"
-                    if each.cleared:
+                    each.spell.ending, each.is_over = _ending(each), True
+                    if each.cleared and not each.fell_silent:
                         each.spell.ended_at(each.cleared)
 
     def _suspected(self, each: Followed, time: float) -> Followed:
@@ -231,7 +238,7 @@ class Spells:
         spell = each.spell
         if time <= spell.last_seen:
             return each
-        if spell.ending == "recovered":
+        if each.is_over:
             before, alert = spell, each.alert
             spell = Spell(before.aircraft, "spoofed", time, time, None, before.callsign)
             spell.incident, spell.operators = before.incident, before.operators
@@ -239,7 +246,7 @@ class Spells:
             each = self._begin(spell)
             each.alert = alert
         spell.last_seen, spell.ending, each.heard_at = time, None, max(each.heard_at, time)
-        each.acquittals, each.cleared = 0, None
+        each.acquittals, each.cleared, each.fell_silent = 0, None, False
         return each
 
     def _take_tracks(self, tracks: Array) -> None:
@@ -253,6 +260,10 @@ class Spells:
 
 def is_shown(each: Followed) -> bool:
     return not each.is_provisional or bool(each.spell.area_event or each.saved)
+
+
+def _ending(each: Followed) -> Literal["recovered", "unheard"]:
+    return "unheard" if each.fell_silent else "recovered"
 
 
 def _has_recovered(each: Followed, clean_at: float) -> bool:
