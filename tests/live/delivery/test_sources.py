@@ -56,6 +56,16 @@ def test_a_mark_lapses_when_the_source_is_turned_up():
     assert [each.renewal for each in sky.described()] == ["grew"]
 
 
+def test_a_mark_lapses_when_as_many_again_are_struck_in_the_same_area():
+    sky = Airspace(300, 600)
+    sky.immune[100:] = True
+    sky.discs.append(Disc(0, 150))
+    sky.run(60)
+    sky.immune[:] = False
+    sky.run(10)
+    assert [each.renewal for each in sky.described()] == ["grew"]
+
+
 def test_a_mark_lapses_when_the_source_moves():
     sky = Airspace(300, 500)
     sky.discs.append(disc := Disc(-100, 60))

@@ -96,7 +96,7 @@ class _Circles:
         self._away_km = np.maximum(away_km, _NARROWEST_KM)
         self._away_km[seed] = 0.0
         # Those that an event already explains could have had spells of their own too.
-        taken = scene.affected[scene.events[scene.affected] != ""]
+        taken = scene.affected[~scene.is_free[scene.affected]]
         spared_km = np.append(spared_km, length(scene.present[taken] - places[seed]))
         self._spared = len(spared_km)
         self._spared_km = np.sort(spared_km[spared_km <= REACH_KM])

@@ -66,6 +66,10 @@ class Source(NamedTuple):
     members: Array
 
     @property
+    def name(self) -> str:
+        return self.news.summary.area_event
+
+    @property
     def area(self) -> Area:
         summary = self.news.summary
         return Area(summary.struck_lat, summary.struck_lon, summary.struck_radius_km)
@@ -246,7 +250,7 @@ def _in_time(scene: Scene, crowd: Array) -> Array:
     is_timely = scene.since >= onset - BURST_S
     if is_sudden(scene, crowd):  # they had their fix until then, so no earlier loss was its work
         return np.asarray(crowd[is_timely[crowd]])
-    is_first = forerunners(scene, area.middle, area.radius_km, onset) & (scene.events == "")
+    is_first = forerunners(scene, area.middle, area.radius_km, onset) & scene.is_free
     is_first &= ~is_timely & (length(scene.struck - area.middle) <= area.fringe_km)
     first = np.flatnonzero(is_first)
     first = first[scene.falsehoods.odds(first, crowd) >= UNLIKE_ODDS]

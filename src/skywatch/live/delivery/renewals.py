@@ -30,7 +30,7 @@ def renewal_by(scene: Scene, source: Source, joining: Array) -> Renewal | None:
         return "spoofs"
     is_plain = len(spoofed) or len(joining) >= FEWEST  # a lone loss may be the aircraft's own
     was_calm = is_plain and news.calm and began > news.calm + 2 * RIPE_S
-    return "resumed" if was_calm or _strikes_anew(scene, source.members, joining) else None
+    return "resumed" if was_calm else _new_stroke(scene, source.members, joining)
 
 
 def renewal_of(before: Extent, now: Extent) -> Renewal | None:
@@ -42,11 +42,15 @@ def renewal_of(before: Extent, now: Extent) -> Renewal | None:
     return "moved" if apart_km > radius_km else None
 
 
-def _strikes_anew(scene: Scene, members: Array, joining: Array) -> bool:
-    """Whether it has struck several at once, after most of its victims were gone."""
+def _new_stroke(scene: Scene, members: Array, joining: Array) -> Renewal | None:
+    """Returns what it means, if as many have been struck at once as were still affected."""
     rows, since = np.append(members, joining), scene.since[joining].max() - 2 * BURST_S
-    earlier = rows[scene.since[rows] < since]
-    newest = scene.one_each(earlier[::-1])
-    left = int((scene.goes_on[newest] | (scene.last_seen[newest] >= since)).sum())
+    earlier = scene.one_each(rows[scene.since[rows] < since][::-1])
+    left = int((scene.goes_on[earlier] | (scene.last_seen[earlier] >= since)).sum())
     struck = scene.one_each(rows[(scene.since[rows] >= since) & scene.is_news[rows]])
-    return len(struck) >= max(FEWEST + 1, left) and len(newest) >= max(2 * left, 1)
+    if len(struck) < max(FEWEST + 1, left):
+        return None
+    if len(earlier) >= max(2 * left, 1):
+        return "resumed"
+    # A drag's victims are found in a rush, long after they were struck.
+    return None if scene.falsehoods.is_small[struck].mean() > 0.5 else "grew"

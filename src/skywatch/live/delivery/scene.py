@@ -50,6 +50,11 @@ class Scene:
         scene.lone_spoofs_per_hour = self.lone_spoofs_per_hour
         return scene
 
+    @property
+    def is_free(self) -> Array:
+        """Whether each is in no event. That changes as spells join."""
+        return np.asarray(self.events == "")
+
     def members(self, name: str) -> Array:
         return np.flatnonzero(self.events == name)
 
@@ -123,7 +128,7 @@ class Scene:
     @cached_property
     def lone_spoofs_per_hour(self) -> float:
         """For each aircraft, of late. It is far under one, unless there are many small spoofers."""
-        is_lone = self.is_spoofed & (self.events == "") & (self.since > self.judged - _LATELY_S)
+        is_lone = self.is_spoofed & self.is_free & (self.since > self.judged - _LATELY_S)
         is_lone &= self.since < self.judged - 30  # the newest may yet join an event
         hours = len(self.census.aircraft) * _LATELY_S / 3600
         return max(float(is_lone.sum()) - 2, 0.0) / hours if hours else 0.0

@@ -1,5 +1,6 @@
 """Opens area events, gives them their spells, keeps them up to date, and ends them."""
 
+import itertools
 import math
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -45,30 +46,13 @@ class Watch:
         """Crowds come first, or a known event would take a new one's spells singly."""
         self._scene = scene
         promised = np.array([each.promised or "" for each in scene.followed], object)
-        for owner in self._sources(scene):
-            is_own = (promised == owner.news.summary.area_event) & (scene.events == "")
-            if is_own.any():
-                self._join(scene, owner, np.flatnonzero(is_own), now)
+        for source in self._sources(scene):
+            if (is_own := (promised == source.name) & scene.is_free).any():
+                self._join(scene, source, np.flatnonzero(is_own), now)
         due = self._due(scene, now)
         for seed in due[:_SEEDS].tolist():
-            self._tried[scene.spells[seed].key] = now
-            if len(crowd := grouping.find_crowd(scene, seed, scene.events == "")):
-                source = grouping.source_of(scene, crowd, sources := self._sources(scene))
-                if source:
-                    self._join(scene, source, grouping.timely(scene, crowd, source), now)
-                elif not grouping.is_early(scene, crowd, sources, now):
-                    self._join(scene, self._found(scene, crowd, seed, now), crowd, now)
-        sources, nearest = self._sources(scene), dict[int, tuple[float, int]]()
-        for number, source in enumerate(sources):
-            rows, doubts = grouping.candidates(scene, source, scene.events == "", now)
-            for row, doubt in zip(rows.tolist(), doubts.tolist(), strict=True):
-                nearest[row] = min(nearest.get(row, (math.inf, 0)), (doubt, number))
-        for number, source in enumerate(sources):
-            rows = np.array([row for row, (_, own) in nearest.items() if own == number], int)
-            if len(
-                rows := grouping.explained(scene, source, rows, np.isin(rows, due[:_LONE_TESTS]))
-            ):
-                self._join(scene, source, rows, now)
+            self._try_crowd(scene, seed, now)
+        self._join_singly(scene, due[:_LONE_TESTS], now)
 
     def promise(self, alone: list[Followed], now: float) -> None:
         """Find the events of these spoofed spells, if they are plain, without a whole scene."""
@@ -79,17 +63,16 @@ class Watch:
             scene = last.narrowed(members, alone)
             rows = np.arange(len(scene.spells))
             is_free = (rows >= len(members)) & [not each.promised for each in scene.followed]
-            found, _ = grouping.candidates(
-                scene, Source(source.news, rows[: len(members)]), is_free, now
-            )
-            for row in found.tolist():
-                scene.followed[row].promised = source.news.summary.area_event
+            glanced = source._replace(members=rows[: len(members)])
+            for row in grouping.candidates(scene, glanced, is_free, now)[0].tolist():
+                scene.followed[row].promised = source.name
 
     def review(self, scene: Scene, now: float, judged: float) -> None:
         """Every shard has judged what was sent by `judged`."""
         self._merge(scene, now)
         for source in self._sources(scene):
-            name = self._read(scene, source, now).summary.area_event
+            self._read(scene, source, now)
+            name = source.name
             if (event := self._areas.events[name]).is_over(judged, self._is_cleared(scene, source)):
                 self._end(name, now)
             elif event.is_due(now):
@@ -97,8 +80,8 @@ class Watch:
 
     def end_all(self, scene: Scene, now: float) -> None:
         for source in self._sources(scene):
-            news = self._read(scene, source, now, is_last=True)
-            self._end(news.summary.area_event, now)
+            self._read(scene, source, now, is_last=True)
+            self._end(source.name, now)
 
     def place_source(self, name: str, found: Region) -> None:
         if event := self._areas.going_on(name):
@@ -117,13 +100,35 @@ class Watch:
     def _due(self, scene: Scene, now: float) -> Array:
         """Spells in no event, most urgent first. Each has its turn less often as it grows old."""
         is_ripe = scene.is_spoofed | (now >= scene.since + RIPE_S) & scene.is_counted
-        rows = np.flatnonzero((scene.events == "") & is_ripe & scene.is_open)
+        rows = np.flatnonzero(scene.is_free & is_ripe & scene.is_open)
         keys = [scene.spells[row].key for row in rows.tolist()]
         self._tried = {key: self._tried.get(key, 0.0) for key in keys}
         waited_s = now - np.array([*self._tried.values()])
         urgency = waited_s / np.maximum(now - scene.since[rows], 1.0)
         order = np.argsort(-urgency, kind="stable")
         return np.asarray(rows[order[urgency[order] > 0.1]])
+
+    def _try_crowd(self, scene: Scene, seed: int, now: float) -> None:
+        self._tried[scene.spells[seed].key] = now
+        if not len(crowd := grouping.find_crowd(scene, seed, scene.is_free)):
+            return
+        sources = self._sources(scene)
+        if source := grouping.source_of(scene, crowd, sources):
+            self._join(scene, source, grouping.timely(scene, crowd, source), now)
+        elif not grouping.is_early(scene, crowd, sources, now):
+            self._join(scene, self._found(scene, crowd, seed, now), crowd, now)
+
+    def _join_singly(self, scene: Scene, due: Array, now: float) -> None:
+        """Each lone spell goes to the likeliest of the sources that may explain it."""
+        sources, likeliest = self._sources(scene), dict[int, tuple[float, int]]()
+        for number, source in enumerate(sources):
+            rows, doubts = grouping.candidates(scene, source, scene.is_free, now)
+            for row, doubt in zip(rows.tolist(), doubts.tolist(), strict=True):
+                likeliest[row] = min(likeliest.get(row, (math.inf, 0)), (doubt, number))
+        for number, source in enumerate(sources):
+            rows = np.array([row for row, (_, own) in likeliest.items() if own == number], int)
+            if len(rows := grouping.explained(scene, source, rows, np.isin(rows, due))):
+                self._join(scene, source, rows, now)
 
     def _found(self, scene: Scene, crowd: Array, seed: int, now: float) -> Source:
         """Returns a new event, which has no members yet."""
@@ -190,20 +195,18 @@ class Watch:
         """One that has been announced keeps its ID, and otherwise the older."""
         events = self._areas.events
         sources = [each for each in self._sources(scene) if scene.goes_on[each.members].any()]
-        sources.sort(key=lambda each: events[each.news.summary.area_event].told is None)
-        for place, source in enumerate(sources):
-            for heir in (
-                each for each in sources[:place] if not (each.news.calm or source.news.calm)
-            ):
-                if grouping.are_one(scene, heir, source):
-                    name = source.news.summary.area_event
-                    self._join(scene, heir, source.members, now, heir_of=name)
-                    self._tell(source.news, {"merged_into": heir.news.summary.area_event})
-                    self._end(name, now)
-                    self._merge(scene, now)
-                    return
+        sources = [each for each in sources if not each.news.calm]
+        sources.sort(key=lambda each: events[each.name].told is None)
+        for heir, source in itertools.combinations(sources, 2):
+            if grouping.are_one(scene, heir, source):
+                self._join(scene, heir, source.members, now, heir_of=source.name)
+                self._tell(source.news, {"merged_into": heir.name})
+                self._end(source.name, now)
+                self._merge(scene, now)
+                return
 
-    def _read(self, scene: Scene, source: Source, now: float, is_last: bool = False) -> EventNews:
+    def _read(self, scene: Scene, source: Source, now: float, is_last: bool = False) -> None:
+        """Bring an event up to date. If only its time has moved on, that is saved seldom."""
         news, summary, members = source.news, source.news.summary, source.members
         if (name := summary.area_event) not in self._crossings:
             self._crossings[name] = Crossings(self._recovered)
@@ -221,22 +224,17 @@ class Watch:
             unharmed=reading.unharmed,
             calm=(news.calm or scene.judged) if reading.is_calm else None,
         )
-        is_same = (fresh.operators, fresh.unharmed, fresh.calm) == (
-            news.operators,
-            news.unharmed,
-            news.calm,
-        )
+        is_same = replace(fresh, share=news.share) == news
         is_recent = summary.issued < now < summary.issued + _RETELL_S
         if is_same and is_recent and not is_last:
-            return news
+            return
         changes: dict[str, Any] = {"spoofed_until": until}
         if stories := self._stories(spells):
             changes |= falsehood(stories)
         if len(reading.affected) >= grouping.FEWEST:  # some may have been placed since they joined
             changes |= _placed(grouping.area_of(scene, members))
-        if is_same and replace(summary, **changes) == summary:
-            return news
-        return self._tell(fresh, changes | {"issued": now})
+        if not is_same or replace(summary, **changes) != summary:
+            self._tell(fresh, changes | {"issued": now})
 
     def _stories(self, spells: Iterable[Spell]) -> list[Story]:
         names = dict.fromkeys(each.incident for each in spells if each.incident)
