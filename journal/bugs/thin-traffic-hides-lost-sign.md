@@ -16,14 +16,20 @@ We kept the fix: a lost sign is far likelier than that spoof, the sites are name
 
 Those 48 were in two worlds, whose sites spread over about 200 km. Probably their eastern sites hear traffic that the listed ones could hear, as all do nearer Greenwich.
 
-## Only taught hearers convict
+## Only taught hearers convict, which we undid
 
-Until believed traffic has taught a receiver, its listed site is only its owner's word. So the fingerprint now convicts only if two of the hearers are taught, or the claim has jumped.
+Until believed traffic has taught a receiver, its listed site is only its owner's word. So we let the fingerprint convict only if its hearers were taught, or the claim had jumped. That ended these false incidents.
 
-We first asked that most hearers be taught. But among many neighbours only some are ever asked: after three minutes, 38 of 80 receivers had a gain. A low aircraft is heard mostly by the others,
-and 6 of 20 such spoofs were alerted in 30 s, against 13. Two taught hearers are enough to show where the rest stand.
+| it takes | cost |
+| --- | --- |
+| most hearers | Among many neighbours only some are ever asked: after three minutes, 38 of 80 had a gain. Low aircraft are heard by the others, and 6 of 20 such spoofs were alerted in 30 s, against 13. |
+| two hearers | Where every aircraft is spoofed from the first start, nothing is believed and nobody is taught. Seven such worlds of test_trials.py alerted none of their 40. |
 
-**The earlier fix stays.** It names the sites, which the new rule does not. Taking it out would not bring back the alerts that it cost: where every aircraft claims to be over the mirror image from the first start, nothing is believed, so no hearer is taught.
-That world sends what a list with no signs does, and both get `insufficient_coverage`.
+The second was on main for a short while. Only the calibrator knows whether a slip could explain a receiver's traffic, so the cure belongs there.
+
+## Seldom in reach
+
+The first fix now applies if the listed site could have heard under half of the aircraft, and not only if it could hear none. The image must still be able to hear nine in ten.
+So honest aircraft that are out of the image's reach protect a sound site as before. The first fix's cost stays: that spoof and a list with no signs send the same receptions.
 
 Tests: `test_reach_names_them_where_too_few_aircraft_fly_for_levels_to` in tests/core/learning/radios/test_trials.py. The next has the second fix.

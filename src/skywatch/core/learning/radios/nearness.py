@@ -22,6 +22,7 @@ _RECOUNT_S: Final = 120.0  # in which an aircraft's level says the same
 _FEWEST, _MOST = 12.0, 100.0  # aircraft. Beyond the second, old ones fade.
 _FEWEST_UNREACHED: Final = 3.0
 _IN_REACH: Final = 0.9  # the share of them that an image must be able to hear
+_SELDOM_IN_REACH: Final = 0.5
 _LEAST_EXPLAINED, _MOST_EXPLAINED = 0.3, 0.85  # of the variance of levels
 _SURE: Final = 7.0  # nats
 
@@ -77,8 +78,8 @@ def slip_of(sums: Record, bar: float) -> int:
 
 @inner
 def only_slip_in_reach(sums: Record, slips: int) -> int:
-    """Which of the first `slips` could have heard its aircraft, if the listed site could not."""
-    if sums.aircraft >= _FEWEST_UNREACHED and not sums.in_reach[_LISTED]:
+    """Which of the first `slips` could have heard its aircraft, if the listed site seldom could."""
+    if sums.aircraft >= _FEWEST_UNREACHED and sums.in_reach[_LISTED] < _SELDOM_IN_REACH:
         for slip in range(slips):
             if sums.in_reach[slip] > _IN_REACH:
                 return slip

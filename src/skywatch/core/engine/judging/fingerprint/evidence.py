@@ -57,7 +57,6 @@ _MARGIN_IF_UNEXPLAINED: Final = 6.0
 _DOUBT: Final = 4.0
 _MOST_ABSENT: Final = 1.0
 _LOUD_KM: Final = 70.0
-_LEAST_TAUGHT: Final = 2  # hearers, which show where the untaught ones stand too
 _SHADED_SHARE: Final = 0.25  # of the hearers, as when it flies along the edge of a shade
 _AMONG_SPREADS: Final = 1.5  # from the hearers' centre, within which they stand on all sides
 
@@ -85,7 +84,7 @@ class Fingerprint(Row):
     finding: Finding
     heightless: bool  # no message of the tally gave an altitude
     untaught: bool  # the last tally's hearers had learned nothing
-    excused: bool  # a fault of theirs that is not yet learned would give the same tally
+    in_shade: bool  # they have its claim in a shade, and it is not loud
     fit: Float32  # by how much its best place has lately fitted better than a duct's would
     tally: Tally
     rivals: Rivals
@@ -145,12 +144,8 @@ def resolution_km(state: Fingerprint, time: float) -> float:
 
 @inner
 def can_convict(state: Fingerprint) -> bool:
-    """Whether its hearers have been taught enough for their word to open an incident.
-
-    Until believed traffic has taught them, their listed sites may be what is false. And so little
-    is heard from a shade that its depth is never known. Neither would make a claim jump.
-    """
-    return not state.excused or rivals.has_jumped(state.rivals)
+    """So little is heard from a shade that its depth is never known. But it makes no claim jump."""
+    return not state.in_shade or rivals.has_jumped(state.rivals)
 
 
 @inner
@@ -200,8 +195,7 @@ def _weigh(
     hearers = finding.witnesses = seat_hearers(panel, tally, crowd, spans, False)
     if hearers < 2:
         return
-    taught = _count_taught(panel[:hearers], crowd)
-    untaught, state.untaught = state.untaught, 2 * taught < hearers
+    untaught, state.untaught = state.untaught, _is_untaught(panel[:hearers], crowd)
     if untaught and not state.untaught:
         since_s, tally.weight = math.inf, 1.0  # what physics alone made of it is forgotten
     if state.heightless:
@@ -223,7 +217,7 @@ def _weigh(
     )
     finding.doubt = finding.suspect or finding.strength > _DOUBT
     loud = _is_loud(panel[:hearers], crowd)
-    state.excused = taught < _LEAST_TAUGHT or (not loud and _is_in_shade(panel[:hearers], crowd))
+    state.in_shade = not loud and _is_in_shade(panel[:hearers], crowd)
     if finding.suspect or unlocated:
         may_be_ducted = ducts.is_beyond_horizon(panel[:hearers], distance_m(claim, centre))
         may_be_ducted &= not (loud or rivals.has_jumped(state.rivals))
@@ -249,12 +243,12 @@ def _weigh(
 
 
 @inner
-def _count_taught(hearers: Rows[Witness], crowd: Crowd) -> int:
-    """Counts those that believed traffic has taught. Physics alone only guesses at the rest."""
+def _is_untaught(hearers: Rows[Witness], crowd: Crowd) -> bool:
+    """Physics alone guesses at ranges. That can convict a gross spoof, but clears nothing."""
     taught = 0
     for witness in hearers:
         taught += witness.trusted or not math.isnan(crowd.radios[witness.receiver].gain_db)
-    return taught
+    return 2 * taught < len(hearers)
 
 
 @inner
