@@ -29,7 +29,13 @@ These seeds shaped the rule. The test's own give 91% for one slip among four.
 **A wrong turn.** We first let the clock with most strikes take all later blame. Noise then chose a scapegoat, and the other three went unchecked: with four clocks drifting, 17% were inside.
 Now a clock takes the blame alone only for an error no larger than it already had.
 
-**What is left.** The last two columns. Three hearers, of whom one was always wrong, hear just what another place would give. With more, a range that only one receiver sees is just as unchecked.
+**Blame can also keep a wrong track going.** On a coast, a track took the wrong one of its two places, blamed the fourth receiver, and was 13 to 26 km out for 46 points.
+The wrong choice was an older bug: a frame that only the rival fitted moved that rival to the second place of the flight that it did not fit. That is mended, and an error that outgrows its blame now doubts every possible cause at once.
+
+**With the calibrator,** on three worlds of `tracks.py`'s `coast` with every hardship, the shares inside for 3; 4; 5 or more hearers went from 91; 83; 80% to 97; 92; 92%. The calibrator changed too.
+Eight such worlds have 96.5% in all, and the worst 88%, mostly by under half a radius. Inland, with 40 receivers, it was 99% before and after.
+
+**What is left.** The last two columns of the first table. Three hearers, of whom one was always wrong, hear just what another place would give. With more, a range that only one receiver sees is just as unchecked.
 Allowing every such range an echo would make most radii a kilometre, and was not built.
 
 Tests: tests/core/engine/test_sick_clocks.py.

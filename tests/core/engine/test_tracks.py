@@ -328,3 +328,12 @@ def test_the_radius_holds_a_suspect_whose_altitude_is_false_too(hearers):
 @pytest.mark.parametrize("alt_m", [4500, 1000])
 def test_so_does_that_of_its_alerts(alt_m):
     assert np.mean(spoofed_too_low(5, alt_m)[1]) > 0.95
+
+
+@pytest.mark.parametrize(("back_s", "jammed"), [(26, True), (120, True), (120, False)])
+def test_the_census_never_has_an_aircraft_where_it_lost_its_fix_or_fell_silent(back_s, jammed):
+    stage = Jammed().fly(0, 20).jam(20, back_s * jammed).fly(back_s, back_s + 12)
+    stage.run()
+    counted = [(o.issued - T0, row) for o in stage.outcomes for row in o.fixed]
+    assert sum(t > back_s for t, _ in counted) >= 2
+    assert all(distance_km(row["lat"], row["lon"], *cruise(t)) < 1 for t, row in counted)

@@ -152,6 +152,7 @@ def _follow(belief: Belief, count: int, time: float, tick: Tick) -> None:
     climb_m2_s = altitude.climb_m2_s(belief, time)
     reach_m = _radius_m(first, abs(time - first.time))
     chi2 = _offer(belief, 0, count, time, climb_m2_s, tick)
+    fits_first = chi2 < _most_chi2(count)
     if second.time:
         rival_chi2 = _offer(belief, 1, count, time, climb_m2_s, tick)
         _choose(belief, chi2, rival_chi2, count, tick)
@@ -161,7 +162,7 @@ def _follow(belief: Belief, count: int, time: float, tick: Tick) -> None:
     if chi2 < _most_chi2(count):
         if count >= 3 and (belief.checks < _PROBATION or belief.image_m):
             _check(belief, count, tick)
-        if count >= 3:
+        if count >= 3 and fits_first:  # or its second place is not that of these ranges
             _watch_second_place(belief, count, reach_m, tick)
         belief.refusals *= 1.0 - _FORGIVEN * min(count - 2, 2)
     else:

@@ -48,18 +48,20 @@ def weigh(blamed: Rows[Blamed], ranges: Rows[Range], ahead: Flight, time: float)
     agree = _fits(sums)
     if agree:
         sums = rg.add(sums, _as_sums(ahead), 1.0)
-    causes = known = 0
+    causes, known, strikes = 0, 0, 1
     for index, entry in enumerate(ranges[: 0 if _fits(sums) else len(ranges)]):
         if _fits(rg.add(sums, rg.share(ranges, index, centre), -1.0)):
             error_m = _error_m(ranges, index, sums, centre)
             causes |= 1 << index
+            if not agree and doubt_m2(blamed, entry.receiver, time):
+                strikes = _DOUBTED  # if it has outgrown its blame, that may never have been its own
             known |= (error_m < _GROWN * _known_m(blamed, entry.receiver, time)) << index
     if not (causes or agree):
         causes = -1
     for index, entry in enumerate(ranges):
         if (known or causes) >> index & 1:
             error_m = 0.0 if known else _error_m(ranges, index, sums, centre)
-            _strike(blamed, entry.receiver, error_m, time)
+            _strike(blamed, entry.receiver, 1 if known else strikes, error_m, time)
         elif not causes >> index & 1:
             for seat in blamed:
                 is_cleared = len(ranges) > 3 or seat.strikes < _DOUBTED
@@ -105,7 +107,7 @@ def _known_m(blamed: Rows[Blamed], receiver: int, time: float) -> float:
 
 
 @inner
-def _strike(blamed: Rows[Blamed], receiver: int, error_m: float, time: float) -> None:
+def _strike(blamed: Rows[Blamed], receiver: int, strikes: int, error_m: float, time: float) -> None:
     """It takes its own seat, or else that of whoever was blamed least lately."""
     own, oldest = blamed[0], math.inf
     for seat in blamed:
@@ -114,7 +116,7 @@ def _strike(blamed: Rows[Blamed], receiver: int, error_m: float, time: float) ->
             own, oldest = seat, since
     if not _holds(own, receiver, time):
         own.receiver, own.strikes, own.error_m = receiver, 0, 0.0
-    own.time, own.strikes = time, min(own.strikes + 1, _MOST_STRIKES)
+    own.time, own.strikes = time, min(own.strikes + strikes, _MOST_STRIKES)
     own.error_m = error_m or own.error_m
 
 

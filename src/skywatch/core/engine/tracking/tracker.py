@@ -142,7 +142,7 @@ def _take_copies(
                 degraded.describe(aircraft, out.degraded[poor])
                 poor += 1
             has_news = no_fix.take_position(aircraft, copy.receiver, time)
-            if aircraft.census != census and aircraft.belief and aircraft.corroborated:
+            if aircraft.census != census and aircraft.corroborated and _is_placed(aircraft, time):
                 _count(aircraft, census, tick.sites[copy.receiver], out.fixed[counted])
                 counted += 1
         else:
@@ -199,6 +199,12 @@ def _note_timed(aircraft: Followed, copy: Record, time: float, timed: Timed) -> 
     timed.head, timed.body, timed.receiver = copy.head, copy.body, copy.receiver
     timed.last_placed = aircraft.fix_time if aircraft.last_altitude_m else 0.0
     timed.last_altitude_m = aircraft.last_altitude_m
+
+
+@inner
+def _is_placed(aircraft: Followed, time: float) -> bool:
+    """Whether its believed place is recent, and not from before a silence or a lost fix."""
+    return bool(aircraft.belief) and aircraft.fix_time > max(time - no_fix.STANDS_S, aircraft.told)
 
 
 @inner
