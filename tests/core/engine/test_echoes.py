@@ -63,6 +63,12 @@ def test_an_echo_at_a_near_receiver_refutes_no_altitude_though_a_nearer_one_hear
     assert not stage.incidents
 
 
+def test_nor_do_echoes_at_both_of_the_receivers_that_look_up_at_it():
+    stage = among((-60, 30), (25, -45), (190, 60), (-210, 50), (20, -220), (-60, 190), (170, -140))
+    with_echoes(stage, lambda _: (700, 700), range(7), lambda t: near(-15, 0.02 * t)).run()
+    assert not stage.incidents
+
+
 @pytest.mark.parametrize(("most_km", "is_alerted"), [(0.95, False), (3.0, True)])
 def test_a_drag_that_two_clocks_see_is_alerted_only_once_no_echo_gives_its_receptions(
     most_km, is_alerted

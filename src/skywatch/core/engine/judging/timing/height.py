@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Annotated
 
 from skywatch.base.jit import inner
 from skywatch.base.rows import Float32, Float64, Row, Rows, dtype_of
+from skywatch.core.engine.judging.timing import errors
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.honest import is_barometric
 from skywatch.core.engine.judging.timing.ranges import Range
@@ -153,7 +154,7 @@ def weigh(track: Track, ranges: Rows[Range], count: int, time: float) -> float:
     least_m = max(_WEATHER_M + _SIGMAS * sigma_m, _LEAST_UNANNOUNCED_M)
     clear = abs(error_m) > max(least_m, _SITE_HEIGHTS * _highest_site_m(ranges[:count]))
     clear &= -_LEAST_ERROR_M < altitude.alt_m + error_m < rg.HIGHEST_M  # else it is wrong sites
-    clear &= abs(error_m) * _steepness_spread(ranges[:count]) > _BENT_M
+    clear = clear and _is_beyond_echoes(ranges[:count], abs(error_m))
     clear &= count > 3  # three fit some other place just as well
     if not (clear and _is_seconded(height, ranges, count, error_m)):
         return 0.0
@@ -181,11 +182,15 @@ def _highest_site_m(ranges: Rows[Range]) -> float:
 
 
 @inner
-def _steepness_spread(ranges: Rows[Range]) -> float:
-    steepest, flattest = -1.0, 1.0
+def _is_beyond_echoes(ranges: Rows[Range], error_m: float) -> bool:
+    """Whether this error of height parts the ranges by more than echoes at the steep ones would."""
+    steepest, flattest = ranges[0], ranges[0]
     for entry in ranges:
-        steepest, flattest = max(steepest, entry.up), min(flattest, entry.up)
-    return steepest - flattest
+        steepest = entry if entry.up > steepest.up else steepest
+        flattest = entry if entry.up < flattest.up else flattest
+    echo_m = errors.echo_m(steepest.clock, steepest.east, steepest.north)
+    least_m = echo_m + errors.noise_m(steepest.variance_m2 + flattest.variance_m2)
+    return error_m * (steepest.up - flattest.up) > max(least_m, _BENT_M)
 
 
 @inner
