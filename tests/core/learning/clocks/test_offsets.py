@@ -35,25 +35,27 @@ def test_clocks_that_start_under_a_shared_offset_are_never_published_wrong(share
 
 @cache
 def mistimed_in_a_hundred_districts():
-    """How many comparisons of published clocks are over 500 m out, in each of the first 20 s."""
+    """In sigmas, the comparisons of clocks that are over 500 m out, in each of the first 20 s."""
     world = World(40, receivers=1500, aircraft=3000, side_m=5500e3)
     world.spoof_m[:] = 540, -720
-    counts = [np.count_nonzero(world.errors()[0] > 500) for _ in world.seconds(20)]
+    compared = (world.errors() for _ in world.seconds(20))
+    mistimed = [np.abs(sigmas[errors_m > 500]) for errors_m, sigmas in compared]
     assert world.usable.mean() > 0.9
-    return counts
+    return mistimed
 
 
 def test_districts_that_are_surveyed_late_do_not_go_on_believing_an_offset():
-    assert mistimed_in_a_hundred_districts()[-1] < 100
+    assert not len(mistimed_in_a_hundred_districts()[-1])
 
 
 def test_nor_do_they_believe_it_at_first():
-    assert max(mistimed_in_a_hundred_districts()) < 100
+    sigmas = np.concatenate(mistimed_in_a_hundred_districts())
+    assert len(sigmas) < 20 and (sigmas < 3).all()
 
 
 @pytest.mark.xfail(reason="late-district-believes-offset", strict=True)
 def test_nor_does_any_one_clock():
-    assert not any(mistimed_in_a_hundred_districts())
+    assert not any(map(len, mistimed_in_a_hundred_districts()))
 
 
 def test_the_offset_is_found_and_only_its_aircraft_are_given_it():
@@ -65,6 +67,15 @@ def test_the_offset_is_found_and_only_its_aircraft_are_given_it():
     assert found.known.mean() > 0.8
     error_m = found.offset_m + world.spoof_m[traffic.addresses - 1]
     assert np.hypot(*error_m[found.known].T).max() < 150
+
+
+@pytest.mark.parametrize("seed", [41, 42])
+def test_aircraft_whose_shared_offset_cancels_between_them_are_not_taken_for_honest(seed):
+    world = World(seed, receivers=30, aircraft=120, side_m=1100e3)
+    world.spoof_m[:] = 720, -960
+    world.run(10)
+    found = fit.shared_offset(traffic_of(world))
+    assert found.known.mean() > 0.4 and found.offset_m[found.known].any(axis=1).mean() > 0.97
 
 
 def test_a_misplaced_site_is_no_offset():

@@ -139,7 +139,7 @@ class Surveyor:
         if enough and fit.is_misscaled(traffic):
             district.due = now + _FOLLOW_EVERY_S
             forget_lines(tracks, district.receivers, now + _ROUTINE_EVERY_S)
-        elif enough and fit.is_honest(traffic):
+        elif enough and _is_borne_out(traffic, district):
             self._note(traffic, fit.no_offset(traffic), now)
             district.cleared, district.offset_until = True, -np.inf
             district.failures, district.due = 0, now + _ROUTINE_EVERY_S
@@ -161,6 +161,11 @@ class Surveyor:
     def _note(self, traffic: Traffic, found: fit.Offsets, now: float) -> None:
         addresses, offsets_m = traffic.addresses[found.known], found.offset_m[found.known]
         corrections.note(self._corrections, addresses, offsets_m, now)
+
+
+def _is_borne_out(traffic: Traffic, district: _District) -> bool:
+    """Most differences are blind to an offset of a kilometre, so a first clearing seeks one."""
+    return fit.is_honest(traffic) and (district.cleared or not fit.shared_offset(traffic))
 
 
 def _offsets(traffic: Traffic, district: _District) -> fit.Offsets | None:
