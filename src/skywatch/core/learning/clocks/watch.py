@@ -8,7 +8,7 @@ from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine.judging.timing import fix
 from skywatch.core.engine.judging.timing.ranges import altitude_m
-from skywatch.core.learning.clocks import bearings, succession, ties, vantage
+from skywatch.core.learning.clocks import bearings, misleading, succession, ties, vantage
 from skywatch.core.learning.clocks.acquire import Scratch
 from skywatch.core.learning.clocks.adjust import add_terms
 from skywatch.core.learning.clocks.collusion import note_dissent
@@ -91,6 +91,8 @@ def watch(
                 count += fit.agreeing
             elif _fit_no_place(tracks, message, present, scratch.ranges):
                 _accuse_all(tracks, message, present)
+            if message.basis != Basis.LOCATED.value:
+                misleading.note(tracks, present, message, not fit.loose)
             agreeing = _agreeing(present)
             if message.basis == Basis.BELIEVED.value:
                 bearings.note(sectors, tracks, message, present, as_claimed(message, present, fit))
@@ -169,7 +171,7 @@ def _judge(
         _sound_alarm(track, message.time)
     link(tracks, witnesses)
     if not fit.loose or message.basis == Basis.LOCATED.value:
-        ties.note(tracks, witnesses, not fit.loose)
+        ties.note(tracks, witnesses, message, not fit.loose)
     vantage.note(tracks, witnesses, fit.sent_m, not fit.loose)
 
 
