@@ -53,18 +53,3 @@ def test_clocks_that_learn_from_a_ninth_of_the_aircraft_alert_none_of_the_rest()
     assert not found.incidents
     assert not found.understated.any()
     assert np.count_nonzero(found.stated_m < 300) > 0.4 * found.pairs
-
-
-@pytest.mark.parametrize(("bridges", "tied"), [(1, False), (2, True)])
-def test_one_aircraft_ties_nothing_together(bridges, tied):
-    world = World(15, receivers=20, aircraft=200, side_m=700e3, gap_m=400e3)
-    west = world.site_m[:, 0] < 350e3
-    world.velocity[:], world.height_m[:], world.reach_m[:] = 0, 3e3, 400e3  # 225 km to the horizon
-    world.place_m[:, 0] = np.where(np.arange(200) % 2, 50e3, 650e3) + world.rng.normal(0, 40e3, 200)
-    world.place_m[:4] = 350e3 + world.rng.normal(0, 20e3, (4, 2))
-    world.height_m[:4] = 12e3
-    world.run(30)
-    assert world.tied[np.ix_(west, ~west)].mean() > 0.3
-    world.height_m[bridges:4] = 10
-    world.run(75)
-    assert world.usable.mean() > 0.9 and world.tied[np.ix_(west, ~west)].any() == tied

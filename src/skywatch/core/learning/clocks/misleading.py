@@ -15,7 +15,6 @@ from skywatch.base.jit import Array, Record, inner
 
 MISFITS = np.dtype(
     [
-        ("time", "f8"),  # of the last misfit
         ("seconded_m2", "f4"),  # running mean of each message's misfit, or another's if less
         ("copies", "f4"),  # behind that
         ("latest_m2", "f4", 2),  # of the last aircraft that misfitted, and of the one before it
@@ -28,7 +27,6 @@ _LEAST_M, _MOST_M = 250.0, 3000.0  # no teacher that is further out finds any ag
 _MEMORY: Final = 64.0  # copies
 _GAIN: Final = 2.0
 _YOUNG_S: Final = 40.0
-_CONTESTED_S: Final = 10.0
 
 
 @inner
@@ -39,11 +37,7 @@ def note(tracks: Array, witnesses: Array, message: Record, honest: bool) -> None
         misfits, seconded_m2 = tracks[witness.receiver].misfits, 0.0
         if misfit_m2 > _LEAST_M**2:
             misfits.latest_m2[1] = misfits.latest_m2[int(message.aircraft == misfits.aircraft)]
-            misfits.latest_m2[0], misfits.aircraft, misfits.time = (
-                misfit_m2,
-                message.aircraft,
-                message.time,
-            )
+            misfits.latest_m2[0], misfits.aircraft = misfit_m2, message.aircraft
             seconded_m2 = min(misfit_m2, misfits.latest_m2[1])
         misfits.copies = min(misfits.copies + 1.0, _MEMORY)
         misfits.seconded_m2 += (seconded_m2 - misfits.seconded_m2) / misfits.copies
@@ -56,14 +50,6 @@ def _scatter_m2(witnesses: Array) -> float:
         late_m = witness.sent_m - witnesses[0].sent_m
         total_m, total_m2 = total_m + late_m, total_m2 + late_m * late_m
     return (total_m2 - total_m * total_m / len(witnesses)) / (len(witnesses) - 1)
-
-
-@inner
-def is_contested(track: Record, message: Record) -> bool:
-    """Whether its line is young, and another aircraft than this has lately misfitted it."""
-    misfits = track.misfits
-    lately = message.time - misfits.time < _CONTESTED_S and misfits.aircraft != message.aircraft
-    return bool(lately and track.lined_s < 2.0 * _YOUNG_S)
 
 
 @inner

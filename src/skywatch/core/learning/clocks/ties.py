@@ -4,9 +4,6 @@ Sharing an island proves little. Its clocks may be joined only by a long way rou
 traffic, and every step of that way adds an error of offset and of rate. So a clock is *tied* only
 to the tiles of the map with whose clocks it has confirmed an honest claim.
 
-One aircraft agrees with whatever it has taught the two sides. So while another contests a young
-line, a comparison counts only if the one before it, with that tile, was on a different aircraft.
-
 One comparison shows that two offsets agree, but not that the rates do. So a tie outlasts the latest
 comparison only by about as long as it had been seen to hold.
 """
@@ -18,12 +15,10 @@ import numpy as np
 
 from skywatch.base.geo import EQUATOR_RADIUS_M, Point, to_lat_lon
 from skywatch.base.jit import Array, Record, inner
-from skywatch.base.rows import Int64, Row, Rows, UInt8, dtype_of
-from skywatch.core.learning.clocks.misleading import is_contested
+from skywatch.base.rows import Int64, Row, Rows, dtype_of
 from skywatch.core.model.clocks import TILE_WORDS, TILES_ACROSS, tile_bit
 
 _TILE_DEGREES: Final = math.degrees(100e3 / EQUATOR_RADIUS_M)
-_NEAR: Final = TILES_ACROSS // 2  # tiles each way, before a row of `met_on` serves again
 _PERIOD_S: Final = 6.0
 _PERIODS: Final = 20  # so no tie outlasts its latest comparison by much over a minute
 
@@ -32,7 +27,6 @@ class Ties(Row):
     tile: Int64  # its own
     met: Annotated[Rows[Int64], TILE_WORDS]  # the tiles that it was compared with in this period
     held: Annotated[Rows[Int64], TILE_WORDS]  # and those whose earlier comparisons still hold
-    met_on: Annotated[Rows[UInt8], _NEAR * _NEAR]  # a hash of the last aircraft, for each tile
 
 
 TIES = dtype_of(Ties)
@@ -76,29 +70,21 @@ def begin(ties: Ties, site: Point) -> None:
     ties.tile = row % TILES_ACROSS * TILES_ACROSS + column % TILES_ACROSS
     for word in range(TILE_WORDS):
         ties.met[word] = ties.held[word] = 0
-    for near in range(_NEAR * _NEAR):
-        ties.met_on[near] = 0
 
 
 @inner
-def note(tracks: Array, witnesses: Array, message: Record, honest: bool) -> None:
+def note(tracks: Array, witnesses: Array, honest: bool) -> None:
     """Tie together the clocks that `confirm` one claim.
 
     Unless it is `honest`, a gap between two groups can pass for its error. So an aircraft that the
     clocks have placed themselves makes no new tie, and only keeps up those that hold.
     """
-    mark = 1 + message.aircraft % 251
     for witness in witnesses:
-        tile = tracks[witness.receiver].ties.tile
-        word, bit = tile_bit(tile)
-        near = tile // TILES_ACROSS % _NEAR * _NEAR + tile % _NEAR
+        word, bit = tile_bit(tracks[witness.receiver].ties.tile)
         for other in witnesses:
             if witness.confirms and other.confirms and other.receiver != witness.receiver:
                 ties = tracks[other.receiver].ties
-                seconded = 0 < ties.met_on[near] != mark
-                counts = seconded or not is_contested(tracks[other.receiver], message)
-                ties.met[word] |= counts * (bit if honest else bit & ties.held[word])
-                ties.met_on[near] = mark
+                ties.met[word] |= bit if honest else bit & ties.held[word]
 
 
 @inner

@@ -171,7 +171,7 @@ def _judge(
         _sound_alarm(track, message.time)
     link(tracks, witnesses)
     if not fit.loose or message.basis == Basis.LOCATED.value:
-        ties.note(tracks, witnesses, message, not fit.loose)
+        ties.note(tracks, witnesses, not fit.loose)
     vantage.note(tracks, witnesses, fit.sent_m, not fit.loose)
 
 
