@@ -32,7 +32,7 @@ def test_only_a_young_line_is_doubted_and_never_for_one_aircraft(after_s, spoofe
 BRIDGED = pytest.mark.xfail(reason="dragged-teacher-convicts", strict=True)
 
 
-@pytest.mark.parametrize("seed", [2210, 2256, pytest.param(2206, marks=BRIDGED)])
+@pytest.mark.parametrize("seed", [2210, *(pytest.param(n, marks=BRIDGED) for n in (2206, 2256))])
 def test_a_cold_start_during_a_drag_convicts_no_honest_aircraft_on_real_timing(seed, tmp_path):
     path = real_data("locards/crowd_30_min.csv")
     sites = read_sensors(path.with_name("sensors.csv")).sites

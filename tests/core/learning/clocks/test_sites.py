@@ -136,7 +136,7 @@ def test_two_forgers_do_not_unseat_a_site_that_rests_on_them():
 UNSEATED = pytest.mark.xfail(reason="forgers-unseat-a-neighbour", strict=True)
 
 
-@pytest.mark.parametrize("seed", [402, 417, pytest.param(411, marks=UNSEATED)])
+@pytest.mark.parametrize("seed", [402, 411, 417, 450, pytest.param(665, marks=UNSEATED)])
 def test_nor_do_forgers_who_creep_as_the_aircraft_over_them_are_dragged(seed):
     assert not upheaval(seed, "creep-and-drag", 120).unproven
 

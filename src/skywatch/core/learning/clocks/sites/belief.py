@@ -101,11 +101,13 @@ def has_left(found: Fit, arrivals: Arrivals, tracks: Array, loose: Array) -> Arr
 
     Only sites that stay put are witnesses. False claims can make a clock noisy, and suit two of
     them, so it takes three unless the clocks have found more than noise. Nor is a clock at
-    peace if it suits the fit far better than it suits its neighbours, as at the edge of a forgery.
+    peace if the fit strains its site, or suits it far better than its neighbours do. Both happen at
+    the edge of a forgery.
     """
     steady = ~loose & (tracks["moves"] < MOVED)
     needed = np.where(tracks["disputed"] | (tracks["island"] == 0), 2, 3)
     restless = tracks["noise_m2"] > np.maximum(_QUIET_M, _RESTLESS * found.noise_m) ** 2
+    restless |= np.isfinite(found.noise_m) & (found.strain_m > _STRAINED_M)
     at_peace = not (restless & ~loose & (tracks["proof"] == Proof.PROVEN)).any()
     gone = loose & is_sound(found) & has_moved(found, tracks) & at_peace
     gone &= is_outnumbered(found, arrivals, steady, needed[arrivals.member])
