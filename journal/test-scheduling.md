@@ -29,3 +29,9 @@ No test's timing, workload or seed was changed.
 | Pin each worker to its own two cores | Starting a cluster is a burst of about 25 processes. Sharing 20 cores lets a burst use those that others leave idle. Not measured. |
 | One run of pytest, with affinity set for each test | Once the schedules ended, their six workers would crowd the other cores and leave their own idle. |
 | Ask `status` in the test's process, to save the 0.45 s of each poll | The tests are meant to use the commands as an administrator does, and old releases have their own. |
+
+## Runs
+
+The first took 19 min 9 s, on a host where other work kept the load near 45: 1.5 minutes to compile, 7 for the tests without servers, and 10 for the rest, of which the schedules took 6.5.
+
+It showed one wrong guess. The schedules were confined to their 12 cores, where two of them compile. The upgrade's restart then took 24 s of the 28 that the schedule runs on for, so it saw one incident and needs over ten. Alone, the same tree restarted in 14 s and had 26. The schedules may now use any core, and the other tests still keep off their twelve.

@@ -49,13 +49,16 @@ def pytest(name, cores, workers, *selection):
 
 
 def cluster_runs(cores):
-    """The arguments of each run of pytest that goes on at once."""
+    """The arguments of each run of pytest that goes on at once.
+
+    A schedule may go beyond its own cores, since a slow restart leaves it too little traffic.
+    """
     own = _SCHEDULES * _CORES_A_CLUSTER
     if len(cores) < 2 * own:
         return [("clusters", cores, len(cores) // (2 * _CORES_A_CLUSTER), "-mcluster")]
     rest = cores[own:]
     return [
-        ("faults", cores[:own], _SCHEDULES, "-mcluster", "tests/faults"),
+        ("faults", cores, _SCHEDULES, "-mcluster", "tests/faults"),
         ("clusters", rest, len(rest) // _CORES_A_CLUSTER, "-mcluster", "--ignore=tests/faults"),
     ]
 
