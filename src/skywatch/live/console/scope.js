@@ -238,7 +238,8 @@ export class Scope {
     this.#drawSource(circleOf(event, "source"));
     this.#circle(struck_lat, struck_lon, struck_radius_km);
     stroke(this.pen, colour.text, 1.4);
-    this.#label(this.#point(struck_lat, struck_lon), "Struck around here", colour.text);
+    const top = this.#point(...spanOf(struck_lat, struck_lon, struck_radius_km)[0]);
+    this.#label(top, "Struck inside this circle", colour.text, top.add([1, 1])); // others go right
     if (sent_to_lat === null) return;
     drawSymbol(this.pen, "suspect", this.#point(sent_to_lat, sent_to_lon));
     this.#label(this.#point(sent_to_lat, sent_to_lon), "Sent here", colour.suspect);
