@@ -1,6 +1,6 @@
 # A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 
-Open for undated messages. Found by an independent simulator: a lone late message at either end of a 2 km spoof had an `after_seq` 8 to 14 too low, and a `time` up to 11 s out.
+Found by an independent simulator: a lone late message at either end of a 2 km spoof had an `after_seq` 8 to 14 too low, and a `time` up to 11 s out.
 
 **Cause.** `hindsight.find_gap` let a message's place overrule its time. Such a spoof claims each place twice, and the wrong pass was taken.
 
@@ -35,3 +35,6 @@ They are not: of 81 on seeds 0 to 2, 20 came before their stream showed any step
 
 **A claim can step ahead too.** It then lands in a later gap, and its `after_seq` is too high. Seeds 2 to 9 had 5 wrong of 350 told, four of them from a claim that was ahead. A second expected failure stages it.
 Tried: null for every undated message. Three cases of test_late.py then fail, which ask for one. Untried: null also if an *earlier* gap has room.
+
+**Cure.** With [counting and proof](../counting-and-proof.md), a place alone gives neither an `after_seq` nor a `time`. An undated message is published by its arrival, with the basis `arrived`.
+That is true in both worlds, which tests/core/engine/test_guesses.py stages for a claim from behind and for one from ahead. The cost is that an honest undated backlog has no times of sending.

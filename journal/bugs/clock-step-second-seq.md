@@ -1,6 +1,6 @@
 # When a counter stepped by a third of a second, messages took a second `seq`
 
-Open for aircraft that repeat their bytes. A tested limit for a lone step of one whole interval. Otherwise cured. Found by an independent test of the core, with no node failing. Six receivers' counters each stepped once, by 0.32 to 0.35 s, and 20 of 17,712 messages got two verdicts.
+Found by an independent test of the core, with no node failing. Six receivers' counters each stepped once, by 0.32 to 0.35 s, and 20 of 17,712 messages got two verdicts.
 
 **Cause.** Intake takes so small a step back for lag, so the copy's time moves with its counter. The calibrated clocks and the server's time then agreed on two sendings, though both came from that one counter.
 The guard against this lapsed once any second witness had joined. And the clocks were compared by one copy, but the times by the message's, which another stepped clock might have given.
@@ -32,3 +32,6 @@ Tests: `test_a_clock_that_steps_back_by_one_interval_gives_no_second_verdict` an
 The test after those stages the repeat, and checks that both worlds' receptions are equal.
 
 **Third fix.** The aircraft's other messages now [refute such a time](../remembering-hearers.md#counting-every-hearer). Spare repeats in 200 mixed worlds fell from 142 to 28.
+
+**Cure.** With [counting and proof](../counting-and-proof.md), one new hearer's time shows no first repeat, and later ones only if it is further from every known sending than an unseen step.
+The answer to the two worlds is now one verdict: `test_a_first_repeat_takes_two_new_hearers_or_an_old_one`.

@@ -1,6 +1,6 @@
 # A feeder that knows a message's bytes beforehand takes its verdict
 
-Open where the crowd's counters are not tied. Found by a review of the limits that the manual admitted.
+**Limit.** Found by a review of the limits that the manual admitted.
 
 **How it showed.** Six receivers heard an aircraft, and a seventh sent each of 80 messages early. At 1.2 s early, 2 were outvoted, and at 2.2 s, 15. From 6.2 s none was `clean`.
 When the 80 were a spoof, it was still alerted within 9 s, but from 6.2 s early only one verdict was `suspect`, and from 15 s `lost` came while the crowd heard it.
@@ -11,3 +11,6 @@ Nobody can foresee an honest aircraft's bytes for long, but a spoofer knows its 
 
 **Test.** `test_a_feeder_that_sends_the_true_bytes_early_gets_no_true_message_outvoted` in tests/core/engine/test_outvoting.py is expected to fail.
 The test before it gives the crowd its zeros, and every true message is then `clean`. Believing a crowd with no zeros is the mistake of [slow feeds](slow-feed-second-seq.md), so we did not try it.
+
+**The two worlds** are now staged, in `test_a_feeder_that_is_ahead_of_a_crowd_with_no_counters_gets_no_second_seq_and_no_alert`, which replaces the expected failure.
+Each message has one verdict and nobody is alerted, which is safe in both. With zeros, the crowd's prompt counters [prove another sending](../counting-and-proof.md).

@@ -1,6 +1,6 @@
 # With no counters, a feed that merges radios gives messages a second `seq`
 
-Open, and cured in part. Found by an independent test of detection. 4e097ac has as many.
+Found by an independent test of detection. 4e097ac has as many.
 
 `simulate sick --seed 3101 --set clocks=missing --set duration_s=150`, where 1% of feeds merge two radios, gave 4,084 of 423,799 messages a second `seq`.
 With no merged feed it gave 56, and with real clocks 97.
@@ -31,3 +31,5 @@ A draining queue can put a true repeat in such a batch, and it then gets no verd
 Radios that are over 0.3 s apart are not helped either.
 
 Tests: tests/core/intake/test_repeats.py, and tests/core/engine/test_merged_feeds.py, where an expected failure allows no spare.
+
+**Cure.** With [counting and proof](../counting-and-proof.md), a repeat that one connection with no counter brings at the very time of a known sending gets a late verdict. That is safe whether it is a repeat or a second radio's copy.

@@ -1,6 +1,6 @@
 # A feed that is steadily seconds behind gave messages a second `seq`
 
-Open for a few messages while most feeds are behind. A tested limit where slow feeds look like a replay. Otherwise cured. Found by an independent test of detection. Of about 13,000 messages, one feed 20 s behind gave 23 to 46 a second `seq`. Three of six gave 1,600 to 2,000,
+Found by an independent test of detection. Of about 13,000 messages, one feed 20 s behind gave 23 to 46 a second `seq`. Three of six gave 1,600 to 2,000,
 and up to 14 false incidents.
 
 **Cause.** Intake measures lag from a feed's own fastest frame, so a standing delay looks like none. A message that the slow feed alone had heard took a `seq`, and then
@@ -71,3 +71,6 @@ Also open, and not traced: after a cut of ten minutes at [`world`](../world-runs
 
 With [every hearer counted](../remembering-hearers.md#counting-every-hearer), 57 of 1,850,070 messages are judged twice, which is no fewer. Many are a loop's bytes that a feed with no counter brings about a lap late.
 That part is a limit, whose two worlds are in `test_a_copy_that_is_one_lap_late_is_judged_as_the_lap_that_it_may_be`.
+
+**Cure.** All the rules above were replaced by [counting and proof](../counting-and-proof.md). A slow feed's first copy adds no sending, whatever its time seems to be, unless zeros prove another.
+A replay that only new hearers with no zeros bring therefore gets no second verdict: `test_only_zeros_tell_a_replay_to_new_hearers_from_slow_feeds` stages both worlds.

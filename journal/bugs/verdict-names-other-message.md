@@ -43,3 +43,5 @@ a prompt feed with no counter brings one copy of frozen bytes 2 s late, and it i
 A prompt copy would look the same, so only naming neither is safe.
 
 Such a copy is now left unnamed if two counters date the repeat. Where none does it is still named, or every verdict on a frozen aircraft would name one reception. That is the expected failure.
+
+**Cure.** A repeat now names no copy that lacks a counter, but for the one that gave it its time. So a verdict on a frozen aircraft that no counter hears names one reception, and the expected failure passes.

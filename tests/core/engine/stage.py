@@ -49,6 +49,7 @@ class Stage:
         lat, lon = zip(*(near(x * km, y * km) for x, y, km in ring), strict=True)
         self.model = Model.blank(make_sites([f"r{k}" for k in EVERYONE], lat, lon, 100.0))
         self.model.radios["delay_spread_s"] = 0.02
+        self.model.radios[["zero", "zero_ends"]] = T0 - 1000, T0 + 100_000
         self.trust_clocks()
         self.frames = []
         self._rows, self._squitters = [], []
@@ -135,6 +136,10 @@ class Stage:
         )
         rows["id"] = np.arange(len(rows))
         _count_turns(rows)
+        steady = np.isin(
+            range(len(self.model.radios)), rows["receiver"][rows["flags"] & CLOCKED > 0]
+        )
+        self.model.radios["zero"][~steady] = self.model.radios["zero_ends"][~steady] = 0
         ticks = np.ceil(rows["server_time"] * 10).astype(int)
         squitters = np.array(self._squitters, SQUITTER)
         for tick in np.unique(np.unique(ticks)[:, None] + np.arange(130)):
@@ -152,13 +157,16 @@ class Stage:
 
 
 def _count_turns(rows):
-    """As intake does."""
-    seen = {}
+    """As intake does, which starts again if other bytes of their parity come between."""
+    runs = {}
     for row in rows:
-        times = seen.setdefault(row[["receiver", "connection", "head", "body"]].item(), [])
-        time = row["clock"] / 12e6 if row["clock"] else row["server_time"]
+        body, time = int(row["body"]), row["clock"] / 12e6 if row["clock"] else row["server_time"]
+        stream = *row[["receiver", "connection", "head"]].item(), body >> 34 & 1
+        last, times = runs.get(stream, (None, []))
+        times = times if body == last else []
         if all(abs(time - each) > 0.2 for each in times[-MOST_TURNS:]):
             times.append(time)
+        runs[stream] = body, times
         row["flags"] |= TURN * (min(len(times), MOST_TURNS) - 1)
 
 

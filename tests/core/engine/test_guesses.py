@@ -39,13 +39,7 @@ def test_a_far_late_claim_reaches_its_operator_though_one_pair_does_not_prove_it
 def test_a_place_that_is_claimed_twice_gives_no_wrong_after_seq(flight, how):
     counts = thinly_heard(0, flight, how)
     assert counts["late"] > 100 and counts["wrong"] == 0
-    is_ambiguous = (flight, how) == (retracing, "undated")  # a limit, below
-    assert counts["too_early"] <= 0.03 * counts["late"] * is_ambiguous
-
-
-@pytest.mark.xfail(reason="after-seq-by-place", strict=True, raises=AssertionError)
-def test_no_undated_message_of_a_retraced_path_is_dated_over_3_s_early():
-    assert thinly_heard(0, retracing, "undated")["too_early"] == 0
+    assert counts["too_early"] == 0
 
 
 def undated_backlog(claims):
@@ -57,44 +51,26 @@ def undated_backlog(claims):
     return without_counters(stage)
 
 
-def test_an_undated_backlog_whose_places_step_back_is_no_longer_dated_by_them():
-    verdicts = late(undated_backlog([(28, 28), (29, 29), (30, 22), (31, 23)]).run())
-    assert [verdict["after_seq"] for verdict in verdicts] == [40, 40, None, None]
-    assert [round(verdict["time"] - T0) for verdict in verdicts] == [28, 29, 45, 45]
-
-
-def test_an_undated_backlog_that_begins_with_a_step_back_is_dated_too_early_and_not_clean():
-    """An honest flight that was heard 8 s sooner sends the same."""
-    spoofed, honest = undated_backlog([(30, 22), (31, 23)]), undated_backlog([(22, 22), (23, 23)])
+@pytest.mark.parametrize(
+    "claims",
+    [[(30, 22), (31, 23)], [(14, 22), (15, 23)]],
+    ids=["a claim that stepped back", "one from ahead"],
+)
+def test_an_undated_backlog_gets_only_what_is_true_wherever_it_really_was(claims):
+    """An honest flight that was heard at another time sends the same."""
+    spoofed, honest = undated_backlog(claims), undated_backlog([(22, 22), (23, 23)])
     assert_alike(spoofed, honest)
-    told = [(round(each["time"] - T0), each["verdict"]) for each in late(spoofed.run())]
-    assert told == [(22, "insufficient_coverage"), (23, "insufficient_coverage")]
+    verdicts = late(without_counters(spoofed.fly(25, 26, by=[0, 1], clocked=False)).run())
+    told = [(round(v["time"] - T0), v["time_basis"], v["after_seq"]) for v in verdicts]
+    assert told == [(45, "arrived", None)] * 2
+    assert all(v["verdict"] != "clean" or v["resolution_km"] > 2 for v in verdicts)
 
 
-def test_an_undated_backlog_that_begins_with_a_step_back_gets_no_wrong_after_seq():
-    stage = undated_backlog([(30, 22), (31, 23)]).fly(25, 26, by=[0, 1], clocked=False)
-    assert {verdict["after_seq"] for verdict in late(without_counters(stage).run())} <= {42, None}
-
-
-@pytest.mark.xfail(reason="after-seq-by-place", strict=True, raises=AssertionError)
-def test_an_undated_claim_from_ahead_gets_no_wrong_after_seq():
-    stage = undated_backlog([(22, 30), (23, 31)]).fly(25, 26, by=[0, 1], clocked=False)
-    assert {verdict["after_seq"] for verdict in late(without_counters(stage).run())} <= {40, None}
-
-
-@pytest.mark.parametrize(("how", "told"), [("counted", 0.99), ("slow", 0.7)])
-def test_a_straight_flights_late_messages_are_still_placed(how, told):
+@pytest.mark.parametrize("how", ["counted", "slow", "undated"])
+def test_a_straight_flights_late_messages_are_decoded_and_counters_place_them(how):
     counts = thinly_heard(0, straight, how)
-    assert counts["wrong"] == 0 and counts["told"] > told * counts["late"]
-    assert counts["decoded"] > 0.9 * counts["late"]
-
-
-def test_an_undated_backlog_is_decoded_but_has_an_after_seq_only_if_no_later_gap_has_room():
-    counts = thinly_heard(0, straight, "undated")
     assert counts["wrong"] == 0 and counts["decoded"] > 0.9 * counts["late"]
-    stage = undated_backlog([(22, 22), (23, 23), (30, 30), (31, 31)])
-    verdicts = late(without_counters(stage.fly(25, 26, by=[0, 1], clocked=False)).run())
-    assert [verdict["after_seq"] for verdict in verdicts] == [None, None, 42, 42]
+    assert how != "counted" or counts["told"] > 0.99 * counts["late"]
 
 
 @pytest.mark.parametrize(("timed", "alerted"), [(True, False), (False, True)])

@@ -48,9 +48,11 @@ def test_a_late_message_is_placed_and_judged_as_its_track_then_stood(late_s, clo
     verdicts = stage.run()
     (verdict,) = late(verdicts)
     assert bodies(verdicts) == stage.frames[:20] + stage.frames[21:]
-    assert (verdict["frame"][8:22], verdict["after_seq"]) == (stage.frames[20], 20)
+    time, basis, after_seq = (10, "sent", 20) if clocked else (10 + late_s, "arrived", None)
+    assert verdict["frame"][8:22] == stage.frames[20]
+    assert (verdict["time_basis"], verdict["after_seq"]) == (basis, after_seq)
     assert (verdict["time"] - T0, verdict["lat"], verdict["lon"]) == pytest.approx(
-        (10, *cruise(10)), abs=0.07
+        (time, *cruise(10)), abs=0.07
     )
     assert verdict["verdict"] == "clean" and len(verdict["receptions"]) == 3
     assert first(verdicts)[20]["resolution_km"] <= verdict["resolution_km"] < 3
@@ -279,6 +281,7 @@ def stepping_back(spread_s):
     stage = Stage().fly(0, 10)
     stage.model.radios["delay_spread_s"] = spread_s
     stage.send(10, cruise(9), cruise(10), [3], clocked=False, alt_m=10_020)
+    stage._rows[-1] = (*stage._rows[-1][:2], 0, *stage._rows[-1][3:])  # it has no counter
     return stage
 
 

@@ -3,7 +3,6 @@
 from collections import Counter
 
 import numpy as np
-import pytest
 
 from tests.core.learning.clockless import record, score
 
@@ -11,9 +10,13 @@ from tests.core.learning.clockless import record, score
 def numbered_and_sent(merged):
     world = {"merged": merged, "duration_s": 50}
     run = score(**world)
-    numbered = run.verdicts["body"][(run.verdicts["revision"] == 0) & (run.verdicts["seq"] > 0)]
-    assert len(numbered) > 10_000 and not run.alerted
+    numbered = run.verdicts["body"][(run.verdicts["revision"] == 0) & ~run.verdicts["late"]]
     sent = np.concatenate([second.messages for second in record(**world)[1]])
+    assert len(numbered) > 10_000 and not run.alerted
+    judged = Counter(run.verdicts["body"][run.verdicts["revision"] == 0].tolist())
+    spare = judged - Counter(sent["body"].tolist())
+    assert spare <= Counter(np.repeat(sent["body"], sent["forged"]).tolist())
+    assert spare.total() < 0.0001 * judged.total()
     return Counter(numbered.tolist()), sent
 
 
@@ -22,15 +25,7 @@ def test_with_no_counters_no_message_takes_a_second_seq():
     assert numbered <= Counter(sent["body"].tolist())
 
 
-def test_a_second_radios_copy_seldom_adds_a_verdict_and_nothing_else_does():
-    """With no counter, one radio that had heard a repeat would send the same."""
-    numbered, sent = numbered_and_sent(merged=0.1)
-    spare = numbered - Counter(sent["body"].tolist())
-    assert spare <= Counter(np.repeat(sent["body"], sent["forged"]).tolist())
-    assert spare.total() < 0.0001 * numbered.total()
-
-
-@pytest.mark.xfail(reason="merged-feed-second-seq", strict=True, raises=AssertionError)
 def test_a_second_radios_copy_takes_no_second_seq():
+    """With no counter, one radio that had heard a repeat would send the same, so it is late."""
     numbered, sent = numbered_and_sent(merged=0.1)
-    assert (numbered - Counter(sent["body"].tolist())).total() == 0
+    assert numbered <= Counter(sent["body"].tolist())

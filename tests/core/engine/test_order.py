@@ -95,21 +95,25 @@ def test_a_backlog_that_nobody_else_heard_is_judged_in_order(clocked):
 
 @pytest.mark.parametrize("clocked", [True, False])
 def test_identical_bytes_sent_twice_are_two_messages(clocked):
+    """Where no counter dates them, one receiver has to hear them all."""
     stage = Stage()
     for t in range(40):
-        hearers = [receiver for receiver in EVERYONE if (receiver + t) % 3]
+        hearers = [
+            receiver for receiver in EVERYONE if (receiver + t) % 3 or not (clocked or receiver)
+        ]
         stage.send(t / 2, cruise(0), cruise(0), hearers, odd=t // 3 % 2, clocked=clocked)
     assert bodies(stage.run()) == stage.frames
 
 
 @pytest.mark.parametrize(("counted_s", "messages"), [(12.35, 2), (12.0, 1)])
-def test_a_late_copy_is_a_repeat_only_if_its_counter_shows_it(counted_s, messages):
+def test_a_late_copy_is_a_repeat_only_if_two_counters_show_it(counted_s, messages):
     stage = Stage().fly(0, 10, by=range(7))
     for t in (10, 10.5):  # so that the aircraft is known to repeat itself
         stage.send(t, cruise(10), cruise(t), by=range(7), odd=0)
-    stage.fly(11, 12.1, by=range(7))
+    stage.fly(11, 12.1, by=range(6))
     frame = stage.frames[-1]
     stage.hear(T0 + 12.35, int(frame, 16), 7, clock=round((1000 + counted_s) * 12e6))
+    stage.hear(T0 + 12.35, int(frame, 16), 6, clock=round((1000 + counted_s) * 12e6) + 9)
     first = [v["frame"] for v in stage.fly(12.5, 20, by=range(7)).run() if not v["revision"]]
     assert sum(frame in each for each in first) == messages
 
@@ -185,7 +189,9 @@ def test_a_second_connection_changes_no_verdict(clocked, path):
     for _, time, clock, body, _, receiver, *_ in list(stage._rows):
         stage.hear(time - 0.01, body, receiver, clock, 0.05, clocked=clocked, connection=1)
     told = [(v["seq"], v["frame"], v["verdict"], len(v["receptions"])) for v in stage.run()]
-    assert told == [(v["seq"], v["frame"], v["verdict"], 8) for v in expected]
+    assert told == [(v["seq"], v["frame"], v["verdict"], len(v["receptions"])) for v in expected]
+    repeats_uncounted = not clocked and path is not cruise  # so each names only its own copy
+    assert {named for *_, named in told[2:]} == {1 if repeats_uncounted else 8}
 
 
 @pytest.mark.parametrize("wrong_s", [1, 30, 40_000])
@@ -401,3 +407,25 @@ def test_the_first_frames_of_unknown_feeds_are_late_if_they_lie_behind_the_track
     stage.send(4, cruise(4), cruise(4), [5, 6, 7], flags=YOUNG)
     stage.hold_back(3, 11)
     assert [verdict["frame"][8:22] for verdict in late(stage.run())] == stage.frames[-1:]
+
+
+@pytest.mark.parametrize("back_s", [1, 3, 20])
+def test_a_lone_claim_from_behind_takes_a_seq_if_its_counter_shows_that_it_is_the_newest(back_s):
+    stage = Stage().fly(0, 30, by=[0])
+    stage.model.radios["delay_spread_s"][7] = 0.3
+    stage.send(30, cruise(30 - back_s), cruise(30), [7], alt_m=10_020)
+    assert bodies(stage.run()) == stage.frames
+
+
+@pytest.mark.parametrize(
+    ("how", "time", "basis"),
+    [
+        pytest.param({}, 10, "sent", id="prompt"),
+        pytest.param({"late_s": 30, "flags": BACKLOG}, 10, "sent", id="an unbroken queue"),
+        pytest.param({"late_s": 30, "flags": BACKLOG | YOUNG}, 40, "arrived", id="a new one"),
+        pytest.param({"late_s": 1, "clocked": False}, 11, "arrived", id="no steady counter"),
+    ],
+)
+def test_a_time_is_that_of_sending_only_if_a_zero_and_a_second_sign_give_it(how, time, basis):
+    (verdict,) = Stage().fly(10, 10.5, by=[0], **how).run()
+    assert (round(verdict["time"] - T0), verdict["time_basis"]) == (time, basis)

@@ -2,10 +2,12 @@
 
 from functools import partial
 
+import numpy as np
 import pytest
 
 from skywatch.core.model.radios import RadioState
 from tests.core.engine.stage import T0, Stage, cruise, first, kinds
+from tests.core.engine.test_repeats import assert_alike, judged, without_counters
 
 CROWD, LIARS = range(6), [6, 7]
 SPOOF, LIE = partial(cruise, north_km=20), partial(cruise, north_km=-150)
@@ -134,21 +136,23 @@ def foretold():
     return Stage().fly(0, 30, by=CROWD).fly(10, 30, by=[7], late_s=-6.2, clocked=False)
 
 
-def test_a_crowd_with_tied_counters_is_judged_though_a_feeder_has_sent_its_bytes_early():
+def test_a_crowd_whose_counters_have_zeros_is_judged_though_a_feeder_has_sent_its_bytes_early():
     stage = foretold()
-    radios = stage.model.radios
-    radios["zero"][CROWD], radios["zero_ends"][CROWD] = T0 - 1000, T0 + 100
-    assert {v["frame"][8:22] for v in stage.run() if v["verdict"] == "clean"} >= {
-        *stage.frames[20:]
-    }
+    clean = {v["frame"][8:22] for v in stage.run() if v["verdict"] == "clean"}
+    assert clean >= {*stage.frames[20:]}
 
 
-@pytest.mark.xfail(reason="guessed-bytes-outvote", strict=True, raises=AssertionError)
-def test_a_feeder_that_sends_the_true_bytes_early_gets_no_true_message_outvoted():
-    stage = foretold()
-    assert {v["frame"][8:22] for v in stage.run() if v["verdict"] == "clean"} >= {
-        *stage.frames[20:]
-    }
+def test_a_feeder_that_is_ahead_of_a_crowd_with_no_counters_gets_no_second_seq_and_no_alert():
+    """A limit: a prompt feeder among slow ones sends the same, and then the crowd adds nothing."""
+    guessed = Stage().fly(0, 30, by=CROWD, clocked=False)
+    guessed.fly(10, 30, by=[7], late_s=-6.2, clocked=False)
+    slow = Stage()
+    for t in np.arange(0, 30, 0.5):
+        how = {"odd": int(2 * t) % 2, "clocked": False}
+        slow.send(t - 6.2, cruise(t), cruise(t), CROWD, late_s=6.2, **how)
+        slow.send(t - 6.2, cruise(t), cruise(t), [7] * int(t >= 10), **how)
+    assert_alike(without_counters(guessed), without_counters(slow))
+    assert set(judged(guessed.run()).values()) == {1} and not guessed.incidents
 
 
 def test_two_against_two_without_clocks_may_be_a_hidden_jump_or_an_invented_one():

@@ -79,9 +79,11 @@ BREACHES = {
         having count(distinct coalesce(seq::text, v.id)) > 1 and count(distinct used) > 1""",
     "held too long": f"from paired where issued > given + {LONGEST_HOLD_S}",
 }
-TOLD = "select avg((after_seq is not null)::int) from verdicts where seq is null"
-PLACED = "select avg((abs(time - sent) < 0.5)::int) from paired where seq is null"
-"""An undated message's place gives its likeliest time, but proves no `after_seq`."""
+TOLD = """
+    select avg((after_seq is not null)::int) from verdicts
+    where seq is null and bytes in (select bytes from copies where flags & 5 != 4)"""
+"""Of those that some copy dates. An undated message's place proves no `after_seq`."""
+EARLY = "from paired where time < sent - if(time_basis = 'sent', 1, 0)"
 
 
 @pytest.fixture(scope="module", params=[(name, seed) for name in WORLDS for seed in SEEDS], ids=str)
@@ -101,5 +103,7 @@ def test_every_message_gets_one_verdict_in_a_lawful_order(world, fault, both):
     if fault is healthy or both:
         assert numbered >= 0.999 * judged
     elif fault in (frozen, cut_off):
-        told = db.sql(TOLD if world.frames["clock"].any() or fault is cut_off else PLACED)
-        assert numbered < judged - 100 and told.fetchall()[0][0] > 0.8
+        assert numbered < judged - 100
+        if world.frames["clock"].any() or fault is cut_off:
+            assert db.sql(TOLD).fetchall()[0][0] > 0.8
+    assert not db.sql(EARLY).fetchall()

@@ -8,7 +8,7 @@ import pytest
 
 from skywatch.core.intake.records import BACKLOG
 from tests.core.engine.failures import frozen, healthy, known_newcomer, newcomer, run
-from tests.core.engine.stage import T0, Stage, cruise, near
+from tests.core.engine.stage import T0, Stage, cruise, first, near
 from tests.core.engine.test_promises import BREACHES, THIN
 from tests.core.engine.test_repeats import assert_alike, judged, still, without_counters
 from tests.core.engine.worlds import World, repeating, wobbling
@@ -17,15 +17,13 @@ from tests.core.engine.worlds import looping as laps
 LAP_S = 10
 
 
-@pytest.fixture
-def no_turns(monkeypatch):
-    """Intake counts none where other bytes come between."""
-    monkeypatch.setattr("tests.core.engine.stage._count_turns", lambda _rows: None)
-
-
 def looping(t):
     angle = 2 * np.pi * (t % LAP_S) / LAP_S
     return near(0.4 * np.cos(angle), 0.4 * np.sin(angle))
+
+
+def wobbling_once(t):
+    return near(0.006 * (t // 1 % 3), 0.006 * (t // 3))
 
 
 def test_with_no_counters_frozen_bytes_are_judged_every_2_s_though_their_hearers_take_turns():
@@ -38,7 +36,6 @@ def test_with_no_counters_frozen_bytes_are_judged_every_2_s_though_their_hearers
         assert np.diff([*times, 11.5]).max() < 2.01
 
 
-@pytest.mark.usefixtures("no_turns")
 @pytest.mark.parametrize("spread_s", [0.02, np.inf], ids=["a known feed", "a new one"])
 def test_with_no_counters_a_wobbling_fixs_bytes_are_judged_when_another_hears_them(spread_s):
     stage = Stage()
@@ -49,20 +46,21 @@ def test_with_no_counters_a_wobbling_fixs_bytes_are_judged_when_another_hears_th
     assert judged(without_counters(stage).run()) >= Counter(stage.frames[6:])
 
 
-@pytest.mark.usefixtures("no_turns")
 def test_with_no_counters_a_loop_is_judged_at_once_after_an_outage():
     stage = Stage().fly(0, 25, looping, looping, by=[0, 1], clocked=False)
     stage.fly(40, 50, looping, looping, by=[0, 1], clocked=False, connection=1)
     assert judged(without_counters(stage).run()) == Counter(stage.frames)
 
 
-@pytest.mark.usefixtures("no_turns")
-def test_a_lap_that_one_backlog_alone_brings_is_judged():
+@pytest.mark.parametrize(("backlogs", "laps"), [([5], 2), ([5, 6], 3)])
+def test_a_lap_that_only_backlogs_bring_is_judged_if_two_counters_agree_on_it(backlogs, laps):
+    """One alone may have stepped, and has heard no more laps than have verdicts."""
     stage = Stage().fly(0, 13, looping, looping, by=[0, 5]).fly(20, 30, looping, looping, by=[0])
-    stage.model.clocks["island"][5] = 0
+    stage.model.clocks["island"][5:] = 0
     for t in np.arange(13, 20, 0.5):
-        stage.send(t, looping(t), looping(t), [5], late_s=32 - t, flags=BACKLOG)
-    assert judged(stage.run()) == Counter(stage.frames)
+        stage.send(t, looping(t), looping(t), backlogs, late_s=32 - t, flags=BACKLOG)
+    counts = judged(stage.run())
+    assert [counts[frame] for frame in stage.frames[:20]] == [3] * 6 + [laps] * 14
 
 
 def test_a_slow_copy_from_before_a_freeze_is_not_taken_for_a_repeat():
@@ -72,13 +70,21 @@ def test_a_slow_copy_from_before_a_freeze_is_not_taken_for_a_repeat():
     assert judged(without_counters(stage).run()) == sent
 
 
-@pytest.mark.usefixtures("no_turns")
-def test_with_no_counters_a_hovering_aircrafts_first_repeat_is_judged():
-    stage = Stage()
-    for beat, step in enumerate([*range(20), 14]):
-        claim = near(0.006 * (step // 2 % 3), 0.006 * (step // 6))
-        stage.send(beat / 2, claim, claim, [0 if beat < 20 else 5], clocked=False)
-    assert judged(without_counters(stage).run()) == Counter(stage.frames)
+@pytest.mark.parametrize(("path", "sent_s"), [(looping, 3), (wobbling_once, 7)])
+def test_with_no_counters_a_first_repeat_that_only_a_new_hearer_brings_gets_no_verdict(
+    path, sent_s
+):
+    """A limit: its slow copy of the first sending is the same, and far likelier."""
+
+    def world(t):
+        stage = Stage().fly(0, 10, path, path, by=[0, 1], clocked=False)
+        how = {"odd": 0, "late_s": 13 - t, "clocked": False}
+        stage.send(t, path(sent_s), path(sent_s), [5], **how)
+        return without_counters(stage)
+
+    slow, again = world(sent_s), world(13)
+    assert_alike(slow, again)
+    assert judged(again.run()) == Counter(again.frames[:20]) and not again.incidents
 
 
 def test_a_counter_that_does_not_yet_date_its_copies_still_counts_them():
@@ -89,14 +95,6 @@ def test_a_counter_that_does_not_yet_date_its_copies_still_counts_them():
     assert judged(stage.run())[stage.frames[-1]] == 2
 
 
-@pytest.mark.usefixtures("no_turns")
-def test_with_no_counters_a_second_lap_is_judged_though_only_new_hearers_bring_it():
-    stage = Stage().fly(0, LAP_S, looping, looping, by=[0, 1], clocked=False)
-    stage.fly(LAP_S, LAP_S + 1, looping, looping, by=[4, 5], clocked=False)
-    assert judged(without_counters(stage).run()) == Counter(stage.frames)
-
-
-@pytest.mark.usefixtures("no_turns")
 def test_laps_that_only_an_undated_backlog_brings_are_judged():
     stage = Stage().fly(0, 3, looping, looping, by=[5]).fly(3, 15, looping, looping, by=[0, 5])
     for t in np.arange(20, 23, 0.5):
@@ -110,7 +108,7 @@ def test_laps_that_only_an_undated_backlog_brings_are_judged():
 def test_a_repeat_is_judged_though_it_is_less_than_half_a_second_after_another():
     stage = Stage().fly(0, 10).fly(10, 14, still, by=[0])
     for t in 14.13, 14.57, 14.99, 15.4:
-        stage.send(t, still(t), cruise(t), [5], odd=0)
+        stage.send(t, still(t), cruise(t), [5, 6], odd=0)
     assert judged(stage.run()) == Counter(stage.frames)
 
 
@@ -123,7 +121,6 @@ def test_a_thin_crowds_counters_get_a_verdict_for_every_repeat_that_they_show(cl
     assert [name for name, query in BREACHES.items() if db.sql(query).fetchall()] == []
 
 
-@pytest.mark.usefixtures("no_turns")
 def test_a_wobbling_fixs_bytes_are_judged_though_their_rough_time_is_that_of_the_next_message():
     stage = Stage()
     for beat in range(70):
@@ -133,13 +130,20 @@ def test_a_wobbling_fixs_bytes_are_judged_though_their_rough_time_is_that_of_the
     assert judged(without_counters(stage).run())[stage.frames[60]] == 2
 
 
-@pytest.mark.xfail(reason="stalled-laps-unjudged", strict=True, raises=AssertionError)
-def test_an_undated_lap_is_judged_though_its_receiver_has_not_lately_heard_the_aircraft():
-    stage = Stage().fly(0, 3, looping, looping, by=[5]).fly(3, 15, looping, looping, by=[0])
-    for t in np.arange(20, 23, 0.5):
-        how = {"clocked": False, "flags": BACKLOG, "connection": 1}
-        stage.send(t, looping(t), looping(t), [5], late_s=40 - t, **how)
-    assert judged(stage.run()) == Counter(stage.frames)
+def test_an_undated_lap_adds_no_verdict_if_its_receiver_has_heard_no_more_laps_than_are_known():
+    """A limit: its copies of the second lap are the same, if its counter has stepped on."""
+
+    def world(start_s):
+        stage = Stage().fly(0, 3, looping, looping, by=[5]).fly(3, 15, looping, looping, by=[0])
+        stage.clock_errors_s[5] = 20 - start_s
+        for t in np.arange(start_s, start_s + 3, 0.5):
+            how = {"clocked": False, "flags": BACKLOG, "connection": 1}
+            stage.send(t, looping(t), looping(t), [5], late_s=40 - t, **how)
+        return stage
+
+    second, third = world(10), world(20)
+    assert_alike(second, third)
+    assert judged(third.run()) == Counter(third.frames[:30])
 
 
 @pytest.mark.xfail(reason="wobbling-repeats-unjudged", strict=True, raises=AssertionError)
@@ -149,7 +153,6 @@ def test_a_thin_crowd_with_no_counters_gets_wobbling_bytes_a_verdict_every_2_s()
     assert db.sql(BREACHES["heard for over 2 s with no verdict"]).fetchall() == []
 
 
-@pytest.mark.usefixtures("no_turns")
 @pytest.mark.parametrize("counters", [True, False])
 @pytest.mark.parametrize("hearer", [1, 6, 7], ids=["a second", "a seventh", "a late eighth"])
 def test_any_hearer_of_a_first_lap_shows_the_second_though_nothing_dates_it(hearer, counters):
@@ -161,7 +164,6 @@ def test_any_hearer_of_a_first_lap_shows_the_second_though_nothing_dates_it(hear
     assert judged((stage if counters else without_counters(stage)).run()) == sent
 
 
-@pytest.mark.usefixtures("no_turns")
 def test_a_looping_aircrafts_hearers_are_remembered_for_minutes():
     stage, rare = Stage().fly(0, 200, looping, looping, by=range(3)), near(0.4, 0.01)
     for t in 0.25, 190.25:
@@ -169,7 +171,6 @@ def test_a_looping_aircrafts_hearers_are_remembered_for_minutes():
     assert judged(without_counters(stage).run())[stage.frames[-1]] == 2
 
 
-@pytest.mark.usefixtures("no_turns")
 @pytest.mark.parametrize("counters", [True, False])
 def test_a_feed_that_is_part_of_a_lap_behind_adds_no_lap(counters):
     stage = Stage().fly(0, 60, looping, looping, by=range(3), clocked=counters)
@@ -179,10 +180,11 @@ def test_a_feed_that_is_part_of_a_lap_behind_adds_no_lap(counters):
     for t in np.arange(25, 50, 0.5):
         stage.send(t, looping(t), looping(t), [5, 6], clocked=counters)
         stage.hold_back(2, t + 2.75)
-    assert judged((stage if counters else without_counters(stage)).run()) == sent
+    verdicts = (stage if counters else without_counters(stage)).run()
+    assert sent <= judged(verdicts) <= (sent if counters else Counter(stage.frames))
+    assert judged(first(verdicts)) <= sent and not stage.incidents
 
 
-@pytest.mark.usefixtures("no_turns")
 def test_a_copy_that_is_one_lap_late_is_judged_as_the_lap_that_it_may_be():
     """A limit. The others miss that sending, and the feed has no counter."""
 
@@ -198,7 +200,6 @@ def test_a_copy_that_is_one_lap_late_is_judged_as_the_lap_that_it_may_be():
     assert judged(lap.run())[lap.frames[-1]] == 2 and not lap.incidents
 
 
-@pytest.mark.usefixtures("no_turns")
 def test_with_no_counters_a_lap_that_begins_with_a_jump_is_judged_from_a_new_hearer():
     stage = Stage()
     for t in np.arange(0, 40, 0.5):

@@ -146,13 +146,13 @@ def test_a_first_repeat_from_another_receiver_is_not_named_with_the_sending_befo
     assert {len(v["receptions"]) for v in without_counters(stage).run()[20:]} == {1}
 
 
-def test_a_copy_that_may_be_of_the_sending_after_is_named_once_with_its_twin():
+def test_a_copy_that_may_be_of_the_sending_after_is_named_for_neither():
     stage = Stage().fly(0, 10, clocked=False)
     sendings = (10, [0], {}), (10.9, [1], {}), (10.9, [0], {"late_s": 0.15})
     for t, by, how in (*sendings, (10.9, [1], {"late_s": 0.16, "connection": 1})):
         stage.send(t, cruise(10), cruise(t), by, odd=0, clocked=False, **how)
     named = [id_ for v in without_counters(stage).run()[20:] for id_ in v["receptions"]]
-    assert named == [160, 162, 163]
+    assert named == [160, 162]
 
 
 @pytest.mark.parametrize(("next_at", "named"), [(10, 1), (10.5, 2)], ids=["frozen", "moving"])
@@ -234,8 +234,7 @@ def test_a_second_connection_that_is_steadily_slower_adds_no_verdict_and_no_name
     assert exported_levels(stage) == sorted([*np.flatnonzero(heard), *range(40)])
 
 
-def test_bytes_that_come_back_with_others_between_get_their_third_verdict(monkeypatch):
-    monkeypatch.setattr("tests.core.engine.stage._count_turns", lambda _rows: None)
+def test_bytes_that_come_back_with_others_between_get_their_third_verdict():
     stage = Stage()
     for t in np.arange(0, 10, 0.5):
         claim = near(0, 0) if t in (0, 5, 7) else near(0.01 + 0.005 * t, 0)
@@ -361,14 +360,14 @@ def test_a_repeat_on_the_very_next_beat_has_its_witnesses(by):
     assert [len(verdict["receptions"]) for verdict in verdicts] == [4, 4]
 
 
-def test_a_repeat_that_only_a_tied_feed_in_a_short_queue_hears_is_judged():
+@pytest.mark.parametrize(("queued", "verdicts"), [([5], 30), ([5, 6], 40)])
+def test_a_repeat_that_only_feeds_in_a_short_queue_hear_is_judged_if_two_agree(queued, verdicts):
     stage = Stage().fly(0, 10).fly(10, 20, still, by=[0])
-    radios = stage.model.radios
-    radios["zero"], radios["zero_ends"] = T0 - 1000, T0 + 100
-    radios["queued"][5], radios["delay_spread_s"][5] = 2, 0.08
+    stage.model.radios["queued"][5:], stage.model.radios["delay_spread_s"][5:] = 2, 0.08
     for t in range(20, 30, 2):
-        stage.fly(t, t + 1, still, by=[5], late_s=1.5).fly(t + 1, t + 2, still, by=[0])
-    assert judged(stage.run()) == Counter(stage.frames)
+        stage.fly(t, t + 1, still, by=queued, late_s=1.5).fly(t + 1, t + 2, still, by=[0])
+    counts = judged(stage.run())
+    assert counts <= Counter(stage.frames) and counts.total() == 20 + verdicts
 
 
 def input_of(stage):
@@ -430,28 +429,25 @@ def stepped_on(step_s):
     return stage.fly(10.5, 15, by=range(7))
 
 
-@pytest.mark.parametrize(("step_s", "spare"), [(0.33, 0), (0.45, 1)])
-def test_a_clock_that_steps_on_adds_a_verdict_only_if_a_repeat_would_read_the_same(step_s, spare):
+@pytest.mark.parametrize("step_s", [0.33, 0.45])
+def test_a_clock_that_steps_on_adds_no_verdict(step_s):
     stage = stepped_on(step_s)
-    counts, sent = judged(stage.run()), Counter(stage.frames)
-    assert sent <= counts <= sent + Counter({stage.frames[20]: spare}) and not stage.incidents
+    assert judged(stage.run()) == Counter(stage.frames) and not stage.incidents
 
 
-def test_a_repeat_that_reads_like_a_clocks_step_is_judged():
-    """The other side of that limit."""
+@pytest.mark.parametrize(("hearers", "verdicts"), [([7], 1), ([6, 7], 2), ([0], 2)])
+def test_a_first_repeat_takes_two_new_hearers_or_an_old_one(hearers, verdicts):
+    """One new hearer's copy is that of a clock that has stepped on."""
     stage = Stage().fly(0, 10)
     stage.send(10, cruise(10), cruise(10), [0, 1])
-    stage.send(10.45, cruise(10), cruise(10), [7], odd=0)
-    assert_alike(stage.fly(10.5, 15, by=range(7)), stepped_on(0.45))
-    assert judged(stage.run()) == Counter(stage.frames)
+    stage.send(10.45, cruise(10), cruise(10), hearers, odd=0)
+    stage.fly(10.5, 15, by=range(7))
+    if hearers == [7]:
+        assert_alike(stage, stepped_on(0.45))
+    assert judged(stage.run())[stage.frames[20]] == verdicts
 
 
-MISNAMED = pytest.mark.xfail(
-    reason="verdict-names-other-message", strict=True, raises=AssertionError
-)
-
-
-@pytest.mark.parametrize("clocked", [True, pytest.param(False, marks=MISNAMED)])
+@pytest.mark.parametrize("clocked", [True, False])
 def test_a_slow_copy_with_no_counter_is_not_named_with_a_later_sending(clocked):
     how = {"by": range(3), "clocked": clocked}
     stage = Stage().fly(0, 10, **how).fly(10, 20, still, **how)
@@ -459,3 +455,15 @@ def test_a_slow_copy_with_no_counter_is_not_named_with_a_later_sending(clocked):
     verdicts, rows = stage.run(), input_of(stage)
     (slow,) = rows["id"][rows["receiver"] == 7]
     assert {round(v["time"] - T0) for v in verdicts if slow in v["receptions"]} <= {15}
+
+
+@pytest.mark.parametrize("short_by_s", [0.5, 0.9, 4])
+@pytest.mark.parametrize("later_s", [0.2, 44])
+def test_a_message_whose_first_copy_had_too_short_a_lag_gets_one_verdict(short_by_s, later_s):
+    """A starved ingest node gave that, and the other copies waited at another."""
+    stage = Stage().fly(0, 10).fly(10.5, 70)
+    stage.send(10, cruise(10), cruise(10), [0], late_s=8, flags=BACKLOG)
+    row = stage._rows.pop()
+    stage._rows.append((*row[:6], 8 - short_by_s, *row[7:]))
+    stage.send(10, cruise(10), cruise(10), [1, 2], late_s=8 + later_s, flags=BACKLOG, connection=1)
+    assert set(judged(stage.run()).values()) == {1}

@@ -60,7 +60,7 @@ def test_bytes_that_had_a_late_verdict_are_judged_when_they_return():
         else:
             stage.send(t, circling(t), circling(t), [2, 3], clocked=False, late_s=2.2, **slow)
     verdicts = without_counters(stage).run()
-    assert len(late(verdicts)) == 2
+    assert [round(verdict["time"] - T0) for verdict in late(verdicts)] == [7, 34, 35]
     assert judged(verdicts) == Counter(stage.frames)
 
 
@@ -69,7 +69,9 @@ def test_a_loop_is_judged_where_only_a_receiver_that_seldom_hears_it_does():
     for t in np.arange(0, 50, 0.5):
         by = {35: [0, 1, 2], 45: [2]}.get(t, [0, 1])
         stage.send(t, circling(t), circling(t), by, clocked=False)
-    assert bodies(without_counters(stage).run()) == stage.frames
+    verdicts = without_counters(stage).run()
+    assert judged(verdicts) == Counter(stage.frames)
+    assert [verdict["frame"][8:22] for verdict in late(verdicts)] == [stage.frames[90]]
 
 
 def held(stage, start_s, end_s, until_s, by):
@@ -119,27 +121,26 @@ def test_slow_feeds_whose_calibrated_clocks_show_their_delay_give_no_second_verd
     assert set(judged(behind(stage, 25, 40, [5, 6, 7]).run()).values()) == {1}
 
 
-def test_a_replay_that_reads_like_slow_feeds_with_counters_is_judged():
-    """The other side of the limit below."""
+@pytest.mark.parametrize(("zeroed", "verdicts"), [(False, 1), (True, 2)])
+def test_only_zeros_tell_a_replay_to_new_hearers_from_slow_feeds(zeroed, verdicts):
     stage, slow = (Stage().fly(0, 30, by=range(3)).fly(30.5, 40, by=range(3)) for _ in range(2))
     stage.model.clocks["island"][5:], stage.clock_errors_s[5:] = 0, -20.19
+    stage.model.radios["zero"][5:] = (T0 - 1000 + 20.19) * zeroed
     for t in np.arange(25, 40, 0.5):
         stage.send(t + 20.19, cruise(t), cruise(t), [5, 6, 7], odd=int(2 * t) % 2)
     assert_alike(stage, behind(slow, 25, 40, [5, 6, 7]))
     counts = judged(stage.run())
-    assert [counts[frame] for frame in stage.frames[-10:]] == [2] * 10
+    assert [counts[frame] for frame in stage.frames[-10:]] == [verdicts] * 10
 
 
 @pytest.mark.parametrize("clocked", [True, False])
-def test_slow_feeds_that_come_only_once_the_others_have_lost_it_are_judged_as_a_replay(clocked):
-    """A limit: they would send the same if they had heard its last 15 s played again."""
+def test_slow_feeds_that_come_only_once_the_others_have_lost_it_add_no_verdict(clocked):
     stage, slow = Stage().fly(0, 30, by=range(3), clocked=clocked), [5, 6, 7]
-    sent = Counter(stage.fly(30.5, 40, by=range(3), clocked=clocked).frames)
+    stage.fly(30.5, 40, by=range(3), clocked=clocked)
     stage.model.clocks["island"][slow] = 0
     behind(stage, 25, 40, slow, clocked=clocked)
     counts = judged((stage if clocked else without_counters(stage)).run())
-    assert sent <= counts <= Counter(stage.frames) and counts.keys() == set(stage.frames)
-    assert not stage.incidents
+    assert counts == Counter(set(stage.frames)) and not stage.incidents
 
 
 @pytest.mark.parametrize("clocked", [True, False])
@@ -184,4 +185,27 @@ def test_a_replay_is_judged_while_the_true_aircraft_flies_on(after_s, by):
     stage.model.radios["zero"], stage.model.radios["zero_ends"] = T0 - 1000, T0 + 200
     for t in np.arange(10, 30, 0.5):
         stage.send(t + after_s + 0.2, cruise(t), near(30, 30), by, odd=int(2 * t) % 2)
+    assert judged(stage.run()) == Counter(stage.frames)
+
+
+def replayed(lap_s, first_by, **how):
+    """After one lap, its first 5 s are sent again."""
+    stage = Stage().fly(0, lap_s, by=first_by)
+    for t in np.arange(0, 5, 0.5):
+        stage.send(lap_s + t, cruise(t), cruise(t), [0], odd=int(2 * t) % 2, **how)
+    return stage
+
+
+@pytest.mark.parametrize(
+    ("lap_s", "first_by", "zeroed"), [(100, range(8), True), (400, [0], False)]
+)
+def test_one_counter_shows_a_lap_that_is_longer_than_its_marks_last(lap_s, first_by, zeroed):
+    stage = replayed(lap_s, first_by)
+    stage.model.radios["zero"] *= zeroed
+    assert bodies(stage.run()) == stage.frames
+
+
+@pytest.mark.xfail(reason="stalled-laps-unjudged", strict=True, raises=AssertionError)
+def test_so_it_does_in_a_backlog_that_nothing_dates():
+    stage = replayed(100, range(8), late_s=20, clocked=False, flags=BACKLOG, connection=1)
     assert judged(stage.run()) == Counter(stage.frames)

@@ -56,7 +56,8 @@ def half_pace():
 
 def test_two_feeders_at_half_pace_date_a_message_if_each_hears_a_few_aircraft(half_pace):
     count, worst_s = half_pace.sql(f"""
-        select count(*), max(time - sent) from paired where sent > {START + 10} and bytes in (
+        select count(*), max(time - sent) from paired
+        where sent > {START + 10} and time_basis = 'sent' and bytes in (
             select bytes from copies
             where receiver in (select receiver from copies group by receiver having count(*) > 200)
             group by bytes having count(distinct receiver) > 1
@@ -123,7 +124,8 @@ def test_one_long_lag_is_believed_against_one_copy_that_jumps_the_queue(at_s):
 @pytest.mark.parametrize(("claim", "lates"), [(cruise, 0), (hovering, 1)])
 def test_a_queued_message_with_no_lag_is_dated_by_its_place_or_else_is_late(claim, lates):
     verdicts = queue_with(claim, lambda _, send: send([7], late_s=60, clocked=False))
-    assert len(first(verdicts, 0, 20)) == 40 - lates and len(late(verdicts)) == lates
+    assert len(first(verdicts)) == 40 - lates and len(late(verdicts)) == lates
+    assert len(first(verdicts, 0, 20)) == 39  # that one is published by its arrival
 
 
 def test_a_claim_that_stood_still_while_unheard_keeps_the_time_of_its_lone_counter():

@@ -25,5 +25,8 @@ def test_a_delay_that_all_counters_share_misdates_no_kind_of_feed(delay_s):
     frames["server_time"] += delay_s(frames["server_time"] - START, frames["clock"] > 0)
     batches = list(world.take_in(frames))
     db = as_tables(world, batches, list(map(pipeline.judge, batches, world.times)))
-    misdated = f"select avg((abs(time - sent) > 0.4)::int) from paired where sent > {START + 50}"
+    misdated = f"""
+        select avg((if(time_basis = 'sent', abs(time - sent) > 0.4, time < sent))::int)
+        from paired where sent > {START + 50}"""
     assert db.sql(misdated).fetchall()[0][0] < 0.001
+    assert not db.sql("from counts where sent = 1 and judged > 1").fetchall()

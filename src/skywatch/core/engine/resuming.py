@@ -7,7 +7,7 @@ from skywatch.core.engine.carryover import open_since
 from skywatch.core.engine.judging import incidents
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.judging.silence import LEEWAY_S, ON_ITS_WAY_S
-from skywatch.core.engine.outcome import Outcome, Verdict, incident_id
+from skywatch.core.engine.outcome import Outcome, TimeBasis, Verdict, incident_id
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import ENTRY
@@ -90,9 +90,11 @@ def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: A
             chain, route = chains.NUMBERED, aircraft.route
             aircraft.last_seq, aircraft.last_issued, aircraft.lost = verdict.seq, issued, False
             aircraft.last_time = verdict.time
+            if verdict.time_basis != TimeBasis.SENT.value:
+                aircraft.unproven_until = max(aircraft.unproven_until, verdict.time)
             # A verdict does not say when its message was first seen. If that was later still,
             # `take_evidence` shows it.
             aircraft.last_heard = min(issued, verdict.time + LEEWAY_S - ON_ITS_WAY_S)
             route.lat, route.lon = verdict.route_lat, verdict.route_lon
             route.true_lat, route.true_lon = verdict.route_true_lat, verdict.route_true_lon
-        chains.remember(sky, aircraft, chain, verdict, issued, entries[0])
+        chains.remember(sky, aircraft, chain, verdict, verdict.time, issued, entries[0])

@@ -26,7 +26,6 @@ class _Entry(Row):
 _ENTRY = dtype_of(_Entry)
 _BLANK_AIRCRAFT, _BLANK_TRACK = np.zeros(1, AIRCRAFT), np.zeros(1, TRACK)
 _BLANK_AIRCRAFT["newest"], _BLANK_AIRCRAFT["pages"], _BLANK_AIRCRAFT["lost"] = NONE, NONE, True
-_BLANK_AIRCRAFT["last_stamp"]["receiver"] = NONE
 for _name in ROUTE.names or ():
     _BLANK_AIRCRAFT["route"][_name] = np.nan
 _SMALL_ROWS = 1 << 14  # a table of this many is not worth shrinking

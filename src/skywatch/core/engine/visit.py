@@ -17,7 +17,6 @@ from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.judging.settling import settle
 from skywatch.core.engine.judging.warming import warm_visits
 from skywatch.core.engine.sequencing import (
-    leaps,
     ordering,
     outvoting,
     pools,
@@ -56,7 +55,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
     while True:
         # In the order of their deadlines, so that a backlog is treated as live traffic would be.
         open_ = work.open[:count]
-        index = ordering.next_in_order(sky, open_, tick.clocks) if waiting else NONE
+        index = ordering.next_in_order(sky, open_) if waiting else NONE
         place = ordering.next_to_settle(messages, open_)
         settle_at = math.inf if place == NONE else ordering.settles_at(messages[open_[place]])
         judge_at = math.inf
@@ -68,7 +67,7 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
             judge_at = _judge_if_next(sky, slot, line, index, count, tick, work, out)
             if judge_at <= tick.now:
                 waiting -= 1
-                if count < len(line) or waiting or not messages[index].judged:
+                if count < len(line) or waiting:
                     count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick, work)
                     all_in_line = False
                 continue
@@ -97,15 +96,13 @@ def _judge_if_next(
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
     open_ = work.open[:count]
     if not message.placed:
-        if ordering.is_overtaken(sky, aircraft, message, open_, tick.clocks):
-            message.overtaken = True
-            return 0.0
+        order = precedence.order_to_last(aircraft, message, sky.copies)
         if count < len(line):
             aside.outvote_before(sky, slot, line, message, open_, tick, work, out)
         time = message.claim.time
-        ordering.fix_time(sky, aircraft, message, open_, tick)
-        leaps.note_numbered(aircraft, message, sky.copies, tick.feeds)
+        ordering.fix_time(sky, aircraft, message, open_)
         redating.note_numbered(aircraft, message)
+        precedence.note_numbered(aircraft, message, order)
         if message.claim.time != time:
             tracking.fit(tracks, message)
         if tracking.place(aircraft, tracks, sky.messages, index, open_, tick, work):
@@ -117,7 +114,7 @@ def _judge_if_next(
         return wait_until
     aircraft.corroborated |= message.corroborated
     verdict, entry = out.verdicts[row], work.entries[0]
-    chains.remember(sky, aircraft, chains.NUMBERED, verdict, tick.now, entry)
+    chains.remember(sky, aircraft, chains.NUMBERED, verdict, message.claim.time, tick.now, entry)
     outvoting.note_numbered(aircraft, tracks, message, tick.now)
     _note_last(aircraft, message, tick.issued)
     precedence.note_last_copies(aircraft, message, sky.copies)
@@ -128,12 +125,10 @@ def _judge_if_next(
 def _note_last(aircraft: Aircraft, message: Message, issued: float) -> None:
     aircraft.last_seq, aircraft.next_seq = message.seq, message.seq + 1
     aircraft.last_time, aircraft.last_spread_s = message.claim.time, message.spread_s
-    if message.stamp.receiver != aircraft.last_stamp.receiver:
-        aircraft.changed_hands = message.claim.time
     aircraft.last_issued, aircraft.last_generation = issued, message.generation
     aircraft.last_heard = max(aircraft.last_heard, message.first_seen)
-    aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
-    aircraft.last_stamp, aircraft.last_strong = message.stamp, message.third != NONE
+    aircraft.last_since, aircraft.last_timed = message.since, message.timed
+    aircraft.last_strong = message.third != NONE
     aircraft.lost = False
 
 

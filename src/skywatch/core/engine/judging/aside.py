@@ -8,11 +8,11 @@ from skywatch.core.engine.judging.context import Output, Tick, Work
 from skywatch.core.engine.judging.late import issue_late
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.outcome import Verdict
-from skywatch.core.engine.sequencing import ordering, outvoting, precedence, redating, triage
+from skywatch.core.engine.sequencing import ordering, outvoting, precedence, proofs
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import attribution
 from skywatch.core.engine.sequencing.position import readings
-from skywatch.core.engine.sequencing.records import NONE, SURE_S, Message, Role
+from skywatch.core.engine.sequencing.records import GATHERING_S, NONE, Message, Role
 
 _NEIGHBOURS = 8  # bounds the cost of a flood
 
@@ -45,11 +45,11 @@ def outvote_before(
         elif outvoting.collides(message, next_):
             outvoting.doubt(aircraft, message, tick.now)
         # A numbered verdict names the open incident, whose alerts would follow it anywhere.
-        undated = not message.prompt and message.spread_s >= SURE_S
-        late = undated or (message.dissents and aircraft.incident.began != 0)
+        late = message.dissents and aircraft.incident.began != 0
+        order = precedence.order_to_last(aircraft, message, sky.copies)
+        late = late or precedence.is_overtaken(aircraft, message, order, tick.now)
         late = late or _passes_any(sky, message, open_)
         late = late or _passes_any(sky, message, line[place + 1 : place + _NEIGHBOURS])
-        late = late or ordering.is_overtaken(sky, aircraft, message, open_, tick.clocks)
         _answer(sky, slot, line, place, late, tick, work, out)
 
 
@@ -80,23 +80,22 @@ def answer_overdue(sky: Sky, slot: int, line: Array, tick: Tick, work: Work, out
 
 @inner
 def _waits_until(message: Message) -> float:
-    if message.role == Role.ANSWERED.value:
+    if message.role >= Role.ANSWERED.value:
         return ordering.settles_at(message)  # it may yet lend its witnesses, or pair with another
     if message.role == Role.CONTESTED.value:
         return ordering.overdue_at(message)
     # Its other copies may date it better, and put it back in line.
-    return message.arrived + ordering.GATHERING_S
+    return message.arrived + GATHERING_S
 
 
 @inner
 def _passes_any(sky: Sky, message: Message, others: Array) -> bool:
-    """Whether one of these is still to be numbered, and may have arrived before it."""
+    """Whether one of these is still to be numbered, and may have been sent and seen before it."""
     for index in others:
         other = sky.messages[index]
-        close = other.claim.time < message.claim.time + precedence.AT_ONCE_S
-        seen = other.claim.time if close else other.first_seen  # by a node that is still stalled
         waiting = not other.judged and other.role in (Role.IN_LINE.value, Role.CONTESTED.value)
-        if waiting and seen + precedence.TOGETHER_S <= message.first_seen:
+        sooner = precedence.first_arrival(other) + precedence.TOGETHER_S <= message.first_seen
+        if waiting and sooner and not proofs.until(message) + precedence.AT_ONCE_S < other.since:
             return True
     return False
 
@@ -116,20 +115,21 @@ def _answer(
     # A guess is not published, but still says best which operator wants the verdict.
     claim.lat, claim.lon = (lat, lon) if known else (math.nan, math.nan)
     message.route.lat, message.route.lon = lat, lon
-    excused = outvoting.may_be_misdated(aircraft, sky.tracks[slot], message, tick.now)
-    if excused and (late or triage.has_room(sky, aircraft, message, work)):
+    if outvoting.may_be_misdated(aircraft, sky.tracks[slot], message, tick.now):
         message.role, late = Role.PASSED.value, True
     if late:
         issue_late(sky, aircraft, message, tick, work, out)
     else:
         kind = Verdict.INSUFFICIENT_COVERAGE.value
+        message.timed = proofs.bears_out(message, aircraft.last_time + message.lead_s, False)
         verdict = verdicts.begin(message, sky.copies, kind, math.nan, out)
         verdict.seq, verdict.outvoted = aircraft.next_seq, True
         verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
-        chains.remember(sky, aircraft, chains.DOUBTFUL, verdict, tick.now, work.entries[0])
-        redating.note_outvoted(aircraft, message)
+        chains.remember(
+            sky, aircraft, chains.DOUBTFUL, verdict, claim.time, tick.now, work.entries[0]
+        )
+        precedence.note_numbered(aircraft, message, int(proofs.is_proven(message)))
         aircraft.next_seq += 1
-        aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
     message.role = Role.ANSWERED.value
 
 

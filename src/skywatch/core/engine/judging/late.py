@@ -10,6 +10,7 @@ from skywatch.core.engine.judging import verdicts
 from skywatch.core.engine.judging.context import Output, Tick, Work
 from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.outcome import UNTOLD, Verdict
+from skywatch.core.engine.sequencing import proofs
 from skywatch.core.engine.sequencing.history import chains, hindsight
 from skywatch.core.engine.sequencing.records import Message, Role
 
@@ -22,10 +23,10 @@ def issue_late(
     claim, outvoted = message.claim, message.role == Role.CONTESTED.value
     within_s = hindsight.leeway_s(message, tick.feeds)
     gap = hindsight.find_gap(sky.pages, aircraft, message, work, within_s)
-    gap = hindsight.in_stream_order(gap, aircraft.trail, message, tick.now)
+    placed = aircraft.last_time + message.lead_s if message.lead_s > 0.0 else gap.placed
+    message.timed = proofs.bears_out(message, placed, gap.on_path)
+    after_seq = hindsight.after_seq(gap, aircraft, message)
     lat, lon = hindsight.decode(gap, message.body)
-    misdated = math.isnan(lat) and not message.corroborated and hindsight.is_placed(gap)
-    misdated |= hindsight.is_in_doubt(gap, aircraft, message, tick.feeds)
     if gap.on_path or math.isnan(claim.lat):
         claim.lat, claim.lon = lat, lon
     kind, resolution_km = Verdict.INSUFFICIENT_COVERAGE.value, math.nan
@@ -34,8 +35,9 @@ def issue_late(
         kind, resolution_km = hindsight.verdict_then(gap, message)
     if (gap.on_path or message.corroborated) and not outvoted:
         chain = chains.LATE
-    after_seq = UNTOLD if misdated else hindsight.after_seq(gap)
-    if gap.on_path and not outvoted:
+    if after_seq != UNTOLD:
+        aircraft.told_at = tick.now
+    if gap.on_path and not (outvoted or message.timed):
         claim.time = gap.time
 
     verdict = verdicts.begin(message, sky.copies, kind, resolution_km, out)
@@ -47,4 +49,4 @@ def issue_late(
     verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)
     if gap.on_path and not outvoted and claim.time >= aircraft.incident.spoofed_from:
         verdict.incident = aircraft.incident.began
-    chains.remember(sky, aircraft, chain, verdict, tick.now, work.entries[0])
+    chains.remember(sky, aircraft, chain, verdict, claim.time, tick.now, work.entries[0])

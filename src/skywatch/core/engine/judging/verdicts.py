@@ -28,14 +28,12 @@ def begin(
     counts = out.counts[0]
     verdict = out.verdicts[counts.verdicts]
     counts.verdicts += 1
-    verdict.time, verdict.lat, verdict.lon = (
-        message.claim.time,
-        message.claim.lat,
-        message.claim.lon,
-    )
+    verdict.time = message.claim.time if message.timed else message.first_seen
+    verdict.time_basis = TimeBasis.SENT.value if message.timed else TimeBasis.ARRIVED.value
+    verdict.lat, verdict.lon = message.claim.lat, message.claim.lon
     verdict.head, verdict.body = message.head, message.body
     verdict.verdict, verdict.resolution_km, verdict.revision = kind, resolution_km, message.judged
-    verdict.time_basis, verdict.vertical_resolution_km = TimeBasis.ARRIVED.value, math.nan
+    verdict.vertical_resolution_km = math.nan
     verdict.true_lat = verdict.true_lon = verdict.true_radius_km = math.nan
     verdict.witnesses = verdict.unexpected = verdict.missing = 0
     verdict.callsign = verdict.late_number = 0

@@ -3,22 +3,17 @@
 A message keeps one copy from each receiver, however many connections or decoders passed it on.
 """
 
-import math
-
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.rows import Rows
-from skywatch.core.engine.copies import DOUBLED, UNNAMED, Copy
-from skywatch.core.engine.sequencing import dating, pools, redating, tags
+from skywatch.core.engine.copies import DOUBLED, Copy
+from skywatch.core.engine.sequencing import dating, pools, proofs, redating, tags
 from skywatch.core.engine.sequencing.context import Feed, Sky, Tick, Work
-from skywatch.core.engine.sequencing.identity import recurrence
-from skywatch.core.engine.sequencing.identity.attribution import may_be_twin
+from skywatch.core.engine.sequencing.identity import registers, repeats
 from skywatch.core.engine.sequencing.identity.matching import match, plain_match
 from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
-from skywatch.core.engine.sequencing.ordering import GATHERING_S
 from skywatch.core.engine.sequencing.records import (
-    BLANK_MESSAGE,
     MAX_COPIES,
     NONE,
     UNKNOWN_AGE_S,
@@ -56,52 +51,52 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
         if is_marker(reception.clock):
             continue  # a relayed result, not a transmission
         flags, share, room = reception.flags | HEARSAY, 0.0, MAX_COPIES
-        footing = Footing.UNLEARNED.value
+        footing, lag_s = Footing.UNLEARNED.value, reception.lag_s
         if reception.receiver < len(feeds):
             feed = feeds[reception.receiver]
             redating.redate(reception, feed)
-            recurrence.date_backlog(sky.aircraft[slots[row]], sky, reception, feed)
             footing = feed.footing
             flags, share = reception.flags | HEARSAY * feed.set_aside, feed.share
             room >>= int(feed.set_aside)  # however many those are, witnesses still find a place
         sent, spread_s = dating.sent_at(reception, feeds)
         arrival, aircraft = dating.Arrival(reception, sent, spread_s), sky.aircraft[slots[row]]
-        footing = Footing.TIED.value if dating.is_tied(arrival, feeds) else footing
-        (index, own), moment, repeat = plain_match(aircraft, sky, arrival, tick), NONE, False
+        footing = Footing.ZEROED.value if dating.is_zeroed(arrival, feeds) else footing
+        index, own = plain_match(aircraft, sky, arrival, tick)
         if own != NONE or reception.flags >= TURN:
             _note_level(sky, aircraft.newest if index == NONE else index, reception, feeds)
         if index == NONE:
-            index, moment, repeat = match(aircraft, sky, arrival, tick, work)
-            if index >= 0:
-                own = tags.own_copy(sky, sky.messages[index], reception, feeds)
+            index = match(aircraft, sky, arrival, tick, work)
         if index == SURPLUS:
             if tick.now < aircraft.registered_until:
                 _note_further_copy(aircraft, arrival, aircraft.last_time)
             continue
-        if index == NONE:
-            index = _open(aircraft, sky, reception, tick.now)
-            sky.messages[index].moment, sky.messages[index].repeat = moment, repeat
-        else:
-            _note_further_copy(aircraft, arrival, sky.messages[index].claim.time)
         message, held = sky.messages[index], own != NONE
+        if message.count:
+            _note_further_copy(aircraft, arrival, message.claim.time)
         if reception.receiver >= len(feeds) and reception.clock:  # its site may be just corrected
             held = held or tags.is_same_radio(sky, message, reception)
         telling = message.third == NONE or message.placed or message.role != Role.IN_LINE.value
         if not held and message.count < room:
-            _join(message, sky, reception, flags | UNNAMED * may_be_twin(message, reception), feeds)
+            _join(message, sky, reception, flags, feeds)
             message.share = max(message.share, share)
+            if reception.receiver < len(feeds) and (message.registered or not message.judged):
+                copy = sky.copies[message.copies + message.count - 1]
+                measured = abs(reception.lag_s - lag_s) < SAME_S
+                proofs.take_in(message, copy, feeds[reception.receiver], sent, measured)
         if not message.judged and message.role != Role.ANSWERED.value:
             time = message.claim.time
             message.first_seen = min(message.first_seen, reception.server_time)
             message.prompt |= not flags & BACKLOG
             message.footing = max(message.footing, footing * (not flags & HEARSAY))
-            if held:
-                message.earliest = math.inf  # a receiver does not bear out its own time
             if not message.placed:
-                queued = footing == Footing.TIED.value and feeds[reception.receiver].queued != 0
-                dating.date(message, arrival, flags, footing == Footing.BEHIND.value, queued)
+                queued = footing == Footing.ZEROED.value and feeds[reception.receiver].queued != 0
+                dating.date(message, arrival, flags, footing, queued)
             if telling or abs(message.claim.time - time) > _SLIGHT_S:
                 sky.due[slots[row]] = 0.0
+        if message.registered:
+            register = registers.register_of(sky, reception, tick.now)
+            repeats.prove(register, aircraft, message)
+            sky.due[slots[row]] = 0.0
     return len(receptions)
 
 
@@ -114,21 +109,6 @@ def gather(message: Message, copies: Rows[Copy], heard: Rows[Copy]) -> int:
             heard[count] = copies[index]
             count += 1
     return count
-
-
-@inner
-def _open(aircraft: Aircraft, sky: Sky, reception: Record, now: float) -> int:
-    index = pools.take(sky.spare_messages)
-    sky.messages[index] = BLANK_MESSAGE[0]
-    message = sky.messages[index]
-    message.body, message.head, message.arrived = reception.body, reception.head, now
-    message.kept_until = now + GATHERING_S
-    stamp = message.stamp
-    stamp.receiver, stamp.connection = reception.receiver, reception.connection
-    stamp.clock = reception.clock
-    message.older, aircraft.newest = aircraft.newest, index
-    aircraft.open, aircraft.open_bits = aircraft.open + 1, aircraft.open_bits | bit_of(message.body)
-    return index
 
 
 @inner

@@ -10,18 +10,19 @@ from typing import Final
 
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
-from skywatch.core.engine.sequencing import precedence
-from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Tick
+from skywatch.core.engine.sequencing import precedence, proofs
+from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky
 from skywatch.core.engine.sequencing.position.tracks import is_established
 from skywatch.core.engine.sequencing.records import (
+    GATHERING_S,
     NONE,
     SETTLE_S,
     UNKNOWN_AGE_S,
     Aircraft,
+    Footing,
     Message,
     Track,
     is_convicted,
-    is_led_by_slow_feeds,
 )
 
 AHEAD_S: Final = 1.0
@@ -30,8 +31,6 @@ LONGEST_HOLD_S: Final = 2.2
 """A message has its verdict this long after `now` has passed its first copy and it was given."""
 JUDGED_BY_S: Final = 3.25
 """And this long after it was really sent, if its first copy took 2 s at most."""
-GATHERING_S: Final = 0.5
-"""For the other copies of a message that came late."""
 
 _NO_ROOM_S = 0.78
 _HOLD_S = 1.0
@@ -43,7 +42,7 @@ _YOUNG_JUMP_S = 12.0
 
 
 @inner
-def next_in_order(sky: Sky, open_: Array, clocks: Array) -> int:
+def next_in_order(sky: Sky, open_: Array) -> int:
     best, waiting = NONE, 0
     for index in open_:
         message = sky.messages[index]
@@ -52,45 +51,14 @@ def next_in_order(sky: Sky, open_: Array, clocks: Array) -> int:
         waiting += 1
         if message.placed:
             return int(index)
-        if best == NONE or precedence.goes_before(message, sky.messages[best], sky.copies, clocks):
+        if best == NONE or precedence.goes_before(message, sky.messages[best], sky.copies):
             best = index
     for index in open_[: len(open_) * (waiting > 2)][::-1]:  # arrivals may have passed over a proof
         message = sky.messages[index]
         rival = index != best and not message.judged
-        if rival and precedence.shown_order(message, sky.messages[best], sky.copies, clocks) > 0:
+        if rival and precedence.shown_order(message, sky.messages[best], sky.copies) > 0:
             best = index
     return best
-
-
-@inner
-def is_overtaken(
-    sky: Sky, aircraft: Aircraft, message: Message, open_: Array, clocks: Array
-) -> bool:
-    """Whether a message that arrived after this one has its `seq`, with no proof that it should.
-
-    This alone keeps the interface's rule on order, whatever was chosen before. A backlog's message
-    may have come sooner to a node that is still stalled, so any other may have arrived after it.
-    """
-    first_seen = message.first_seen if message.prompt else message.claim.time - SETTLE_S
-    since = first_seen + precedence.TOGETHER_S
-    if aircraft.latest_seen < since:
-        return False
-    passed = aircraft.latest_seen >= message.first_seen + precedence.TOGETHER_S
-    if passed and message.spread_s >= UNKNOWN_AGE_S:
-        return True
-    if passed and message.claim.time > aircraft.last_time + SETTLE_S:  # or it is misdated
-        slow = is_led_by_slow_feeds(aircraft, aircraft.last_time)
-        if message.lead_s < 0.0 or (slow and math.isnan(message.lead_s)):
-            return True
-    found = False
-    for index in open_:
-        other = sky.messages[index]
-        if other.judged and other.first_seen >= since:
-            other.lead_s = _lead_now_s(aircraft, other)
-            if precedence.shown_order(other, message, sky.copies, clocks) <= 0:
-                return True
-            found = True
-    return not (found or precedence.is_after_last(aircraft, message))
 
 
 @inner
@@ -131,26 +99,30 @@ def overdue_at(message: Message) -> float:
 
 
 @inner
-def fix_time(sky: Sky, aircraft: Aircraft, message: Message, open_: Array, tick: Tick) -> None:
-    """Make the time of the next message in order agree with that order."""
-    claim = message.claim
-    if message.spread_s >= UNKNOWN_AGE_S and aircraft.last_time + message.lead_s < claim.time:
-        claim.time = aircraft.last_time + message.lead_s
-    sooner = claim.time - _SOONER_S
-    for index in open_:
+def fix_time(sky: Sky, aircraft: Aircraft, message: Message, open_: Array) -> None:
+    """Make the time of the next message in order agree with that order, and settle its basis."""
+    claim, placed = message.claim, aircraft.last_time + message.lead_s
+    sure = aircraft.last_timed or message.counters > 1
+    timed = proofs.bears_out(message, placed, sure)
+    misdated = message.clocked or message.footing == Footing.BEHIND.value
+    misdated &= claim.time < aircraft.last_time - _SOONER_S
+    if (
+        (misdated or message.spread_s >= UNKNOWN_AGE_S)
+        and placed < message.first_seen
+        and not timed
+    ):
+        claim.time = placed
+    for index in open_[: len(open_) * (not timed)]:
         later = sky.messages[index]
         surer = later.corroborated or later.spread_s <= message.spread_s
         if surer and not later.judged and later.claim.time < claim.time:
             rough = message.spread_s > precedence.ROUGH_S
-            if precedence.shown_order(message, later, sky.copies, tick.clocks) > 0:
+            if rough or precedence.shown_order(message, later, sky.copies) > 0:
                 claim.time = later.claim.time
-            elif rough and message.clocked and later.clocked and later.claim.time < sooner:
-                later.overtaken = True  # new connections prove no order, but seem to show this one
-            elif rough:
-                claim.time = later.claim.time
-    if claim.time < aircraft.last_time - _SOONER_S:  # so history will not show when it was sent
-        aircraft.bounded_at = aircraft.last_time
     claim.time = max(claim.time, aircraft.last_time + 0.001)
+    message.timed = (
+        proofs.bears_out(message, placed, sure) and claim.time < message.first_seen + 0.001
+    )
 
 
 @inner
@@ -167,13 +139,6 @@ def next_to_settle(messages: Rows[Message], open_: Array) -> int:
 @inner
 def settles_at(message: Message) -> float:
     return max(message.claim.time + SETTLE_S, message.kept_until)
-
-
-@inner
-def _lead_now_s(aircraft: Aircraft, judged: Message) -> float:
-    """A judged message on the main track is no further along it than the last one."""
-    on_track = judged.track != NONE and judged.generation == aircraft.last_generation
-    return float(judged.claim.time - aircraft.last_time) if on_track else math.nan
 
 
 @inner

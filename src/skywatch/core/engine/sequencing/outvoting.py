@@ -17,6 +17,7 @@ from typing import Final
 
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
+from skywatch.core.engine.sequencing import proofs
 from skywatch.core.engine.sequencing.history.pages import cpr_steps
 from skywatch.core.engine.sequencing.ordering import overdue_at
 from skywatch.core.engine.sequencing.position import cpr, pairs
@@ -25,13 +26,11 @@ from skywatch.core.engine.sequencing.records import (
     NONE,
     SURE_S,
     Aircraft,
-    Footing,
     Hearers,
     Message,
     Role,
     Sharing,
     Track,
-    is_adrift,
 )
 from skywatch.core.physics import FASTEST_M_S
 
@@ -174,7 +173,9 @@ def leaves_no_room(aircraft: Aircraft, next_: Message) -> bool:
 def collides(message: Message, other: Message) -> bool:
     """Whether the crowd heard the other so close in time that one transponder cannot send both."""
     close = abs(other.claim.time - message.claim.time) < _LEAST_APART_S
-    sure = _is_timed(message) and _is_timed(other) and other.spread_s + message.spread_s < SURE_S
+    sure = (
+        message.clocked and proofs.is_proven(other) and other.spread_s + message.spread_s < SURE_S
+    )
     return close and sure and other.third != NONE and other.fit == message.fit
 
 
@@ -183,7 +184,7 @@ def may_be_misdated(aircraft: Aircraft, tracks: Rows[Track], message: Message, n
     """Whether a contested message is on the crowd's own path, and only rough times oppose it."""
     if message.witness == NONE or is_doubted(aircraft, message, now):
         return False
-    if _is_timed(message) and message.prompt and not is_adrift(aircraft, message.claim.time):
+    if message.prompt_counters:
         return False
     if message.fit != NONE:
         return tracks[message.fit].generation == aircraft.main_generation
@@ -191,11 +192,6 @@ def may_be_misdated(aircraft: Aircraft, tracks: Rows[Track], message: Message, n
         abs(message.lead_s) < ADRIFT_S and aircraft.last_generation == aircraft.main_generation
     )
     return on_path or not aircraft.generations
-
-
-@inner
-def _is_timed(message: Message) -> bool:
-    return message.clocked and message.spread_s < SURE_S and message.footing >= Footing.STEADY.value
 
 
 @inner

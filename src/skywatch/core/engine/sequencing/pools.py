@@ -9,12 +9,21 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.cache import prefetch
-from skywatch.base.jit import Array, inner
+from skywatch.base.jit import Array, Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing.context import Sky
 from skywatch.core.engine.sequencing.identity.memos import MOST_AT_ONCE
-from skywatch.core.engine.sequencing.records import MAX_COPIES, NONE, Message
+from skywatch.core.engine.sequencing.records import (
+    BLANK_MESSAGE,
+    GATHERING_S,
+    MAX_COPIES,
+    NONE,
+    Aircraft,
+    Message,
+    bit_of,
+)
+from skywatch.core.intake.records import YOUNG
 
 _SMALLEST: Final = 8
 _SIZES: Final = (MAX_COPIES // _SMALLEST).bit_length()
@@ -54,6 +63,21 @@ def take(spare: Array) -> int:
 def give(spare: Array, index: int) -> None:
     spare[0] += 1
     spare[spare[0]] = index
+
+
+@inner
+def open_message(aircraft: Aircraft, sky: Sky, reception: Record, now: float) -> int:
+    index = take(sky.spare_messages)
+    sky.messages[index] = BLANK_MESSAGE[0]
+    message = sky.messages[index]
+    message.body, message.head, message.arrived = reception.body, reception.head, now
+    message.kept_until = now + GATHERING_S
+    stamp = message.stamp
+    stamp.receiver, stamp.connection = reception.receiver, reception.connection
+    stamp.clock, message.young = reception.clock, reception.flags & YOUNG != 0
+    message.older, aircraft.newest = aircraft.newest, index
+    aircraft.open, aircraft.open_bits = aircraft.open + 1, aircraft.open_bits | bit_of(message.body)
+    return index
 
 
 @inner

@@ -39,6 +39,10 @@ MAX_COPIES: Final = 1024
 
 SETTLE_S: Final = 2.3
 """By this long after it was sent, a message has all the copies that count as evidence."""
+GATHERING_S: Final = 0.5
+"""For the other copies of a message that came late."""
+LONGEST_BATCH_S: Final = 0.6
+"""For which a decoder holds frames before it sends them."""
 UNKNOWN_AGE_S: Final = 5.0
 """The `spread_s` of a message from a backlog that no clock dates."""
 SURE_S: Final = 0.2
@@ -47,7 +51,7 @@ ADRIFT_S: Final = 25.0
 """By which feeds may differ, until learning has dated them all alike."""
 
 _CONVICTION_S = 30.0
-_RECALLED: Final = 72  # closed messages
+_MARKS: Final = 720
 
 
 class Role(IntEnum):
@@ -58,7 +62,8 @@ class Role(IntEnum):
     PASSED = 2
     CONTESTED = 3
     ANSWERED = 4  # it has its late or outvoted verdict
-    CLOSED = 5
+    UNSHOWN = 5  # it may only be further copies of another: see `repeats`
+    CLOSED = 6
 
 
 class Footing(IntEnum):
@@ -67,7 +72,7 @@ class Footing(IntEnum):
     BEHIND = 0  # lately, by more than intake could see
     UNLEARNED = 1
     STEADY = 2
-    TIED = 3  # of a copy whose time its counter's zero bears out
+    ZEROED = 3  # of a copy whose time its counter's zero bears out
 
 
 class Route(Row):
@@ -81,7 +86,7 @@ ROUTE = dtype_of(Route)
 
 
 class Stamp(Row):
-    """A message's first copy, on its receiver's raw counter. It orders a feed with no time."""
+    """A message's first copy, on its receiver's raw counter."""
 
     receiver: Int32
     connection: Int32
@@ -114,7 +119,7 @@ class Message(Row):
     corroborated: bool  # it has a second witness
     judged: bool  # it has a seq in its own right
     clocked: bool  # a steady counter dates it
-    repeat: bool  # another message had its bytes
+    registered: bool  # its bytes have a register
     claim: Claim  # all but the time is NaN until it fits a track or is decoded
     witness: Int32  # the first and the second
     second: Int32
@@ -138,13 +143,19 @@ class Message(Row):
     dissents: bool  # it does not simply continue the crowd's track
     backed: bool  # the crowd is behind it
     footing: UInt8
-    rank: Float64  # of the copy that gave `claim.time`; lower is better
-    earliest: Float64  # time of sending that any copy has suggested
+    repeat: bool  # another message had its bytes
+    timed: bool  # its verdicts give its time of sending, and not of arrival
     first_seen: Float64  # the least `server_time` of its copies
+    rank: Float64  # of the copy that gave `claim.time`; lower is better
     stamp: Stamp
-    moment: Int64  # in the register of its bytes, or NONE
     fitted: UInt32  # 1 more than its aircraft's `last_seq` at its last `fit`; 0 if redated
-    queued: bool  # the zero of a queued feed dates it
+    since: Float64  # see `proofs`, for these five
+    slack_s: Float32
+    counters: UInt8
+    prompt_counters: UInt8
+    unbroken: bool
+    young: bool  # its first copy came on a new connection
+    entered: bool  # its proven time is in the register of its bytes
 
 
 MESSAGE = dtype_of(Message, padded_to=LINE)
@@ -198,21 +209,6 @@ class Sharing(Row):
     returns: Float32  # a fading count of returns to a track from somewhere else
 
 
-class Trail(Row):
-    """How far along its path the places of one undated backlog have led."""
-
-    time: Float64
-    turned_back: Float64  # the engine's time when they last did
-    receiver: Int32
-    connection: Int32
-
-
-class Heard(Row):
-    """A closed message: see `hearers`."""
-
-    marks: Annotated[Rows[Int64], 8]
-
-
 class Alarm(Row):
     """All that sequencing knows of an aircraft's incident."""
 
@@ -225,11 +221,11 @@ class Aircraft(Row):
     open_bits: Int64  # `bit_of` each open message, to spare a search of them
     hovering: bool
     registered_until: Float64  # when the last register of its bytes lapses
-    returned_until: Float64  # see `hearers.has_returned`
     last_time: Float64  # of the last message that took a seq in its own right
     last_spread_s: Float64
-    changed_hands: Float64  # of the last of those that another receiver brought first
-    last_stamp: Stamp
+    last_since: Float64
+    sent_by: Float64  # every message that has a seq was surely sent by then
+    told_at: Float64  # the engine's time when it last told an `after_seq`
     last_issued: Float64
     last_heard: Float64
     last_copied: Float64  # when a further copy came that may have been of a repeat
@@ -242,11 +238,11 @@ class Aircraft(Row):
     doubted_at: Float64
     offences: UInt32  # how often that has happened lately
     next_seq: UInt32
-    closed: UInt32  # messages so far
-    kept: UInt32  # of those, whose hearers were handed to registers
+    next_mark: UInt32
     main_generation: UInt32  # of the track that the crowd last heard
     callsign: Int64
     last_count: UInt8  # of `last_copies`
+    last_timed: bool
     last_strong: bool  # its last message had three witnesses
     corroborated: bool  # some message of it had two witnesses
     route: Route
@@ -265,18 +261,15 @@ class Aircraft(Row):
     generations: Seldom[UInt32]
     late_verdicts: Seldom[UInt32]
     votes: Seldom[Annotated[Rows[Vote], 6]]
-    recurred_since: Seldom[Float64]  # see `recurrence`
+    recurred_since: Seldom[Float64]  # see `repeats.may_recur`
     recurred_until: Seldom[Float64]
-    trail: Seldom[Trail]
-    waits: Seldom[Annotated[Rows[UInt16], 64]]  # by `seq`, in a ring: see `redating`
-    heard: Seldom[Annotated[Rows[Heard], _RECALLED]]  # a ring, by `closed`, like the next two
-    closed_keys: Seldom[Annotated[Rows[Int64], _RECALLED]]
-    closed_times: Seldom[Annotated[Rows[Float64], _RECALLED]]
+    marks: Seldom[Annotated[Rows[Int64], _MARKS]]  # a ring: see `hearers`
     adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for these three
     behind_at: Seldom[Float64]
     steady_at: Seldom[Float64]
-    bounded_at: Seldom[Float64]  # of the last numbered message that may have been sent far sooner
-    leapt_at: Seldom[Float64]  # the last numbered message's time that `leaps` could not bear out
+    unordered_at: Seldom[Float64]  # when one last came that had a rough time and no shown order
+    unordered_seen: Seldom[Float64]  # `latest_seen` before the last with no shown order
+    unproven_until: Seldom[Float64]  # the last arrival of one whose time was not proven
 
 
 @inner
@@ -302,8 +295,9 @@ def bit_of(value: int) -> int:
 
 
 BLANK_MESSAGE = np.zeros(1, MESSAGE)
-for _name in ("witness", "second", "third", "track", "fit", "moment"):
+for _name in ("witness", "second", "third", "track", "fit"):
     BLANK_MESSAGE[_name] = NONE
-BLANK_MESSAGE["rank"] = BLANK_MESSAGE["earliest"] = BLANK_MESSAGE["first_seen"] = np.inf
+BLANK_MESSAGE["rank"] = BLANK_MESSAGE["slack_s"] = BLANK_MESSAGE["first_seen"] = np.inf
+BLANK_MESSAGE["since"] = -np.inf
 for _name in CLAIM.names or ():
     BLANK_MESSAGE["claim"][_name] = np.nan

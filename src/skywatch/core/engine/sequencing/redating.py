@@ -13,15 +13,13 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.rows import Rows
-from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed
-from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S, Arrival
+from skywatch.core.engine.sequencing.context import Feed
+from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S
 from skywatch.core.engine.sequencing.records import (
-    ADRIFT_S,
     NONE,
     Aircraft,
     Footing,
     Message,
-    is_led_by_slow_feeds,
 )
 from skywatch.core.intake.clock import clock_seconds, is_time
 from skywatch.core.intake.frames import hash_of
@@ -32,9 +30,8 @@ from skywatch.core.intake.repeats import SAME_S
 _MOST_HIDDEN_S: Final = 600.0  # a counter that says more has restarted
 _GROWTH_S: Final = 2.5  # of a queue since the model measured it, or on a slower connection
 _STEP_S: Final = 0.4  # less is the jitter of a floor
-_FAR_OLDER_S: Final = 1.0
 _LEAST_RECEIVERS: Final = 40  # ties get as many copies as so many hear, at least
-_WAIT_STEP_S: Final = 0.125
+_QUEUE_LASTS_S: Final = 10.0  # after the last message that came from it
 
 
 @inner
@@ -108,63 +105,24 @@ def redate_all(receptions: Array, radios: Array) -> None:
 
 @inner
 def note_numbered(aircraft: Aircraft, message: Message) -> None:
-    """Of the message that takes the next `seq`. History keeps its time, but not when it came."""
-    time, wait_s = message.claim.time, max(message.first_seen - message.claim.time, 0.0)
-    # Its time leaps ahead of both its arrival and its place, if intake has given up on a queue.
-    leap_s = min(
-        time - aircraft.last_time - message.lead_s, waited_s(aircraft, aircraft.last_seq) - wait_s
-    )
-    steps = math.ceil(min(wait_s, _MOST_HIDDEN_S) / _WAIT_STEP_S)
-    aircraft.waits[aircraft.next_seq % len(aircraft.waits)] = steps
+    """Of the message that takes the next `seq`: whether slow feeds have the aircraft adrift."""
+    time, zeroed = message.claim.time, message.footing == Footing.ZEROED.value
     behind = message.footing == Footing.BEHIND.value and message.witness != NONE
-    tied = message.footing == Footing.TIED.value
-    behind |= leap_s > LIVE_S and not (tied or math.isnan(message.lead_s))
+    behind |= not (zeroed or math.isnan(message.lead_s)) and jumps_queue(aircraft, message)
     if behind:
         aircraft.behind_at = time
     # A lone feed's delay may never be learned, and one or two feeders must not blind the rest.
     unsure = behind or (message.footing == Footing.UNLEARNED.value and message.corroborated)
     if unsure and (message.third != NONE or time > aircraft.steady_at + LIVE_S):
         aircraft.adrift_at = time
-    steady = message.footing >= Footing.STEADY.value
-    if steady:
+    if message.footing >= Footing.STEADY.value:
         aircraft.steady_at = time
-    placed = abs(time - aircraft.last_time - message.lead_s) < SAME_S
-    if not (_is_dated(message) or (placed and aircraft.bounded_at < aircraft.last_time)):
-        aircraft.bounded_at = max(aircraft.bounded_at, time)
 
 
 @inner
-def note_outvoted(aircraft: Aircraft, message: Message) -> None:
-    """Of one that takes a `seq`. Unless a counter dates it, it may be old, and from a slow feed."""
-    if not (message.clocked and _is_dated(message)):
-        aircraft.bounded_at = max(aircraft.bounded_at, message.claim.time)
-
-
-@inner
-def _is_dated(message: Message) -> bool:
-    """Whether its time is more than a bound: a known feed gave it, and no copy seemed far older."""
-    learned = message.footing == Footing.STEADY.value and message.spread_s < UNKNOWN_SPREAD_S
-    agreed = message.claim.time < message.earliest + (LIVE_S if message.clocked else _FAR_OLDER_S)
-    return agreed and (learned or message.footing == Footing.TIED.value)
-
-
-@inner
-def may_be_misdated(aircraft: Aircraft, sent: float, known: float) -> bool:
-    """Whether a copy may be of a message from another time, since slow feeds are in the lead."""
-    return abs(sent - known) < ADRIFT_S and is_led_by_slow_feeds(aircraft, known)
-
-
-@inner
-def came_together(arrival: Arrival, time: float, seen: float) -> bool:
-    """With the first copy of a message that has quite another time.
-
-    One of their lags is then wrong, since a true backlog would seldom come just now.
-    """
-    apart_s = abs(arrival.reception.server_time - seen)
-    return bool(apart_s < LIVE_S and abs(arrival.sent - time) > apart_s + LIVE_S)
-
-
-@inner
-def waited_s(aircraft: Aircraft, seq: int) -> float:
-    """From a numbered message's time until it came. A later one stands in for an old one."""
-    return aircraft.waits[seq % len(aircraft.waits)] * _WAIT_STEP_S
+def jumps_queue(aircraft: Aircraft, message: Message) -> bool:
+    """Whether its time leaps ahead of both its arrival and its place, as when a lag is lost."""
+    time, flown_s = message.claim.time, 0.0 if math.isnan(message.lead_s) else message.lead_s
+    gained_s = aircraft.latest_seen - aircraft.last_time - (message.first_seen - time)
+    lately = message.first_seen < aircraft.latest_seen + _QUEUE_LASTS_S
+    return lately and min(gained_s, time - aircraft.last_time - flown_s) > LIVE_S

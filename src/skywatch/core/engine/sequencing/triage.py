@@ -13,7 +13,7 @@ import math
 
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
-from skywatch.core.engine.sequencing import leaps, ordering, outvoting, precedence
+from skywatch.core.engine.sequencing import ordering, outvoting, precedence, proofs, redating
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky, Tick, Work
 from skywatch.core.engine.sequencing.history import chains, hindsight
 from skywatch.core.engine.sequencing.position import tracks as tracking
@@ -26,6 +26,7 @@ from skywatch.core.engine.sequencing.records import (
     Role,
     Track,
 )
+from skywatch.core.intake.repeats import SAME_S
 
 # How many waiting messages are compared at once, which bounds the cost of a flood or a backlog.
 _WINDOW, _UNDATED_WINDOW = 16, 64
@@ -92,22 +93,21 @@ def _role(sky: Sky, slot: int, line: Array, place: int, tick: Tick, work: Work) 
     if message.fitted != aircraft.last_seq + 1:
         tracking.fit(tracks, message)
         message.fitted = aircraft.last_seq + 1
-    if leaps.bring_forward(aircraft, message, sky.copies, tick.feeds):
-        tracking.fit(tracks, message)
-    elif leaps.is_doubted(aircraft, message, sky.copies, tick.feeds):
-        if leaps.take_back(aircraft, message, sky.copies, tick):
-            message.rank += chains.KEPT_S  # so that any further copy dates it afresh
-            tracking.fit(tracks, message)
-        elif leaps.may_be_old(aircraft, message, tick.feeds):
+    if not proofs.is_proven(message) and _has_lost_its_lag(aircraft, message):
+        if not message.lead_s > SAME_S:
             return Role.PASSED.value
+        message.claim.time, message.clocked = aircraft.last_time + message.lead_s, False
+        message.spread_s = max(message.spread_s, UNKNOWN_SPREAD_S)
+        message.rank += chains.KEPT_S  # so that any further copy dates it afresh
+        tracking.fit(tracks, message)
     # With no feed's delay known, a message from behind is the only sign of a second transmitter.
     unsure = aircraft.late_verdicts and UNKNOWN_SPREAD_S <= message.spread_s < UNKNOWN_AGE_S
     unsure = unsure and aircraft.last_spread_s >= UNKNOWN_SPREAD_S
     if message.repeat or unsure or _is_doubled(tracks, message):  # its place says nothing of when
         message.lead_s, message.steady = math.nan, False
     now = tick.now
-    old = _is_forgotten(aircraft, message, now) or _is_behind_its_twin(aircraft, tracks, message)
-    if old or _is_passed(sky, aircraft, message, tick, work):
+    old = _is_forgotten(aircraft, message, now)
+    if old or _is_passed(sky, aircraft, tracks, message, tick, work):
         if message.third != NONE and message.fit == NONE and now - message.claim.time < SETTLE_S:
             aircraft.crowd_at, aircraft.main_generation = now, 0  # prompt feeders passed the crowd
         return Role.PASSED.value
@@ -116,6 +116,17 @@ def _role(sky: Sky, slot: int, line: Array, place: int, tick: Tick, work: Work) 
     if message.backed:
         aircraft.crowd_at = max(aircraft.crowd_at, message.arrived)
     return Role.IN_LINE.value
+
+
+@inner
+def _has_lost_its_lag(aircraft: Aircraft, message: Message) -> bool:
+    """Whether its place puts it seconds before its time, and its zero or a queue agrees."""
+    placed = aircraft.last_time + message.lead_s
+    zeroed = abs(placed - message.since) < proofs.UNSEEN_STEP_S and message.lead_s > SAME_S
+    if zeroed and message.claim.time > placed + SETTLE_S:
+        return True
+    lone = not message.corroborated and message.spread_s < UNKNOWN_AGE_S
+    return lone and redating.jumps_queue(aircraft, message)
 
 
 @inner
@@ -152,23 +163,28 @@ def _is_forgotten(aircraft: Aircraft, message: Message, now: float) -> bool:
 
 
 @inner
-def _is_passed(sky: Sky, aircraft: Aircraft, message: Message, tick: Tick, work: Work) -> bool:
+def _is_passed(
+    sky: Sky, aircraft: Aircraft, tracks: Rows[Track], message: Message, tick: Tick, work: Work
+) -> bool:
     """With no counter to date it, a message off the track may be from before a turn or a jump."""
-    twinned = precedence.is_passed_by_twin(aircraft, message, sky.copies, tick.clocks)
-    if message.overtaken or twinned:
+    order = precedence.order_to_last(aircraft, message, sky.copies)
+    if message.overtaken or precedence.is_overtaken(aircraft, message, order, tick.now):
         return True
-    if precedence.is_passed(aircraft, message, sky.copies):
-        if not precedence.may_step_back(aircraft, message):
-            return True
-        return has_room(sky, aircraft, message, work)
+    if order > 0:
+        return False
+    if _is_behind_its_twin(aircraft, tracks, message):
+        return True
+    if precedence.seems_passed(aircraft, message):
+        stepping = precedence.may_step_back(aircraft, message)
+        return not stepping or _has_room(sky, aircraft, message, work)
     if message.clocked or message.spread_s >= UNKNOWN_AGE_S or not math.isnan(message.lead_s):
         return False
     heard = message.claim.time - aircraft.last_time < SETTLE_S
     doubtful = heard and message.fit == NONE and not message.corroborated
-    return doubtful and has_room(sky, aircraft, message, work)
+    return doubtful and _has_room(sky, aircraft, message, work)
 
 
 @inner
-def has_room(sky: Sky, aircraft: Aircraft, message: Message, work: Work) -> bool:
+def _has_room(sky: Sky, aircraft: Aircraft, message: Message, work: Work) -> bool:
     """Whether the numbered messages left a gap at its position."""
     return hindsight.find_gap(sky.pages, aircraft, message, work, math.inf).on_path

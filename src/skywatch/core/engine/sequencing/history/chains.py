@@ -49,15 +49,21 @@ def body_of(key: int) -> int:
 
 @inner
 def remember(
-    sky: Sky, aircraft: Aircraft, chain: int, verdict: VerdictRow, now: float, entry: Entry
+    sky: Sky,
+    aircraft: Aircraft,
+    chain: int,
+    verdict: VerdictRow,
+    time: float,
+    now: float,
+    entry: Entry,
 ) -> None:
     """Add a message by its first verdict. `entry` is scratch space.
 
-    The time of one that is not numbered in its own right is a guess, so `now` stands for it.
+    `time` is its best estimate. For one that is not numbered in its own right `now` stands in.
     """
     cursor = aircraft.cursors[chain]
     entry.key = key_of(verdict.head, verdict.body)
-    entry.time = verdict.time if chain == NUMBERED else now
+    entry.time = time if chain == NUMBERED else now
     entry.seq = 0 if verdict.late else verdict.seq
     entry.decided = verdict.verdict != Verdict.INSUFFICIENT_COVERAGE.value
     entry.standing = _standing(verdict, cursor.standing) if chain == NUMBERED else UNDECODED
@@ -67,7 +73,7 @@ def remember(
     newest = aircraft.pages[chain]
     if newest == NONE or not paging.has_room(sky.pages[newest]):
         index = pools.take(sky.spare_pages)
-        paging.start(sky.pages, index, aircraft.cursors, chain, verdict.time)
+        paging.start(sky.pages, index, aircraft.cursors, chain, time)
         sky.pages[index].older, aircraft.pages[chain] = newest, index
         sky.pages[index].serial = aircraft.pages_begun = aircraft.pages_begun + 1
         trusted = chain != DOUBTFUL and aircraft.corroborated

@@ -14,13 +14,10 @@ from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.sequencing.records import (
     NONE,
     SETTLE_S,
+    SURE_S,
     UNKNOWN_AGE_S,
     Aircraft,
-    Footing,
     Message,
-    Trail,
-    is_adrift,
-    is_led_by_slow_feeds,
 )
 from skywatch.core.physics import FASTEST_M_S
 
@@ -43,6 +40,7 @@ class Gap(NamedTuple):
     entries: Rows[Entry]
     after: int  # the first entry sent after it, up to len(entries); NONE if that cannot be told
     time: float  # of the late message
+    placed: float  # the time that its position gives, or NaN
     on_path: bool  # its position lies between theirs
     beside: int  # an entry from which the path passes its position, at whatever time; or NONE
 
@@ -76,65 +74,45 @@ def find_gap(
             slip_m = (share - (time - earlier.time) / (later.time - earlier.time)) * length_m
             fits = abs(slip_m) < _SLIP_M + _bend_m(share, later.time - earlier.time)
             if fits and _is_between(share, length_m, message.clocked):
-                return Gap(entries, by_time, time, True, by_time)
+                placed = time + slip_m / length_m * (later.time - earlier.time)
+                placed = placed if _is_between(share, length_m, False) else math.nan
+                return Gap(entries, by_time, time, placed, True, by_time)
             if not math.isnan(share):  # on their line but elsewhere, so one of the times is wrong
                 by_time = NONE
     first = chains.read_numbered(pages, aircraft, -math.inf, work.cursor, work.entries)
     entries = work.entries[first:]
     after, share = _by_place(entries, message.body)
+    placed = math.nan
     if after != NONE:
         earlier, later = entries[after - 1], entries[after]
         placed = earlier.time + share * (later.time - earlier.time)
         arrived = min(message.first_seen, time + within_s)
         timely = earlier.time < arrived + _LEAST_APART_S and placed > time - within_s
         if timely and _passes_once(entries, after, message):
-            return Gap(entries, after, min(placed, arrived), True, after)
+            return Gap(entries, after, min(placed, arrived), placed, True, after)
         by_time = NONE
     if by_time != NONE:
         # A clock that jumped, or a stall that passed for a pause, misdates all of one feed.
         doubt_s = 3.0 * message.spread_s if message.corroborated and message.clocked else SETTLE_S
         by_time = _by_time(entries, time, _LEAST_APART_S + doubt_s)
-    return Gap(entries, by_time, time, False, after)
+    return Gap(entries, by_time, time, placed, False, after)
 
 
 @inner
-def in_stream_order(gap: Gap, trail: Trail, message: Message, now: float) -> Gap:
-    """A stream is in order. So once an undated one's places step back, they tell no time."""
-    if message.spread_s < UNKNOWN_AGE_S or not gap.on_path:
-        return gap
-    feed = message.stamp.receiver, message.stamp.connection
-    if feed == (trail.receiver, trail.connection) and gap.time < trail.time - _ROOM_S:
-        trail.turned_back = now
-    trail.time, (trail.receiver, trail.connection) = gap.time, feed
-    if now > trail.turned_back + _LONG_GAP_S:
-        return gap
-    return Gap(gap.entries, NONE, message.claim.time, False, gap.beside)
-
-
-@inner
-def after_seq(gap: Gap) -> int:
-    """Outvoted messages may have taken seqs in the gap, and their times prove nothing."""
-    if gap.after == NONE or gap.after == len(gap.entries):
+def after_seq(gap: Gap, aircraft: Aircraft, message: Message) -> int:
+    """It takes two signs: its proven time among others that are proven, or its time and its place
+    among messages whose order was shown. Outvoted ones may have taken seqs in the gap."""
+    time, after = message.claim.time, NONE
+    if message.timed and aircraft.unproven_until < time - _LEAST_APART_S:
+        after = _by_time(gap.entries, time, _LEAST_APART_S)
+    agreed = abs(gap.placed - time) < _ROOM_S and gap.on_path
+    steady = message.timed or (message.prompt and message.spread_s < SURE_S)
+    if agreed and steady and aircraft.unordered_at < time:
+        after = gap.after
+    if after == NONE or after == len(gap.entries):
         return UNTOLD
-    earlier = gap.entries[gap.after - 1].seq if gap.after else 0
-    return int(earlier) if gap.entries[gap.after].seq == earlier + 1 else UNTOLD
-
-
-@inner
-def is_in_doubt(gap: Gap, aircraft: Aircraft, message: Message, feeds: Rows[Feed]) -> bool:
-    """It or those around it may be misdated. Or it has no time, and a later gap has room for it.
-
-    It may then be a claim that had stepped back along the path.
-    """
-    if is_adrift(aircraft, gap.time) or is_led_by_slow_feeds(aircraft, gap.time):
-        return True
-    if gap.time < aircraft.bounded_at or (not gap.on_path and gap.time < aircraft.leapt_at):
-        return True
-    if not gap.on_path and message.witness != NONE and feeds[message.witness].queued:
-        return True  # its zero may have moved since the others were dated
-    undated = gap.on_path and message.spread_s >= UNKNOWN_AGE_S
-    unsteady = message.footing < Footing.STEADY.value
-    return unsteady or (undated and _doubt_s(gap, message.claim.time) > 0.0)
+    earlier = gap.entries[after - 1].seq if after else 0
+    return int(earlier) if gap.entries[after].seq == earlier + 1 else UNTOLD
 
 
 @inner
@@ -174,15 +152,6 @@ def _doubt_s(gap: Gap, time: float) -> float:
         ):
             latest = min(following, time)
     return latest - gap.time
-
-
-@inner
-def is_placed(gap: Gap) -> bool:
-    """Whether failing to `decode` a message speaks against its time."""
-    placed = False
-    for entry in gap.entries[max(gap.after - 1, 0) : gap.after + 1]:
-        placed |= entry.standing != chains.UNDECODED or abs(gap.time - entry.time) > _REACHABLE_S
-    return placed
 
 
 @inner

@@ -15,7 +15,7 @@ suggests another sending, or its time rules one out.
 import math
 from typing import Final
 
-from skywatch.base.jit import Record, inner
+from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import UNNAMED, Copy
 from skywatch.core.engine.sequencing import dating
@@ -23,7 +23,6 @@ from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed, Sky,
 from skywatch.core.engine.sequencing.identity import timings
 from skywatch.core.engine.sequencing.position import cpr, pairs
 from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, UNKNOWN_AGE_S, Aircraft, Message
-from skywatch.core.intake.records import BACKLOG, TURN
 from skywatch.core.intake.repeats import SAME_S
 
 _REPEATS, _MOVED_ON, _UNKNOWN = range(3)
@@ -41,12 +40,11 @@ def vet(aircraft: Aircraft, message: Message, sky: Sky, tick: Tick) -> None:
     copies = sky.copies[message.copies : message.copies + message.count]
     anchor, conduct = copies[_anchor(message, copies, tick.feeds)], NONE
     time, anchor_spread_s = dating.copy_sent_at(anchor, tick.feeds)
-    timed = message.repeat and dating.is_well_dated(message, sky.copies, tick.feeds)
     for copy in copies[message.count_judged :]:
         sent, spread_s = dating.copy_sent_at(copy, tick.feeds)
         undated = max(spread_s, anchor_spread_s) >= UNKNOWN_AGE_S
         undated |= _is_guessed(copy, tick.feeds) or _is_guessed(anchor, tick.feeds)
-        undated |= timed and not copy.counter and anchor.counter != 0  # it may be a beat slow
+        undated |= message.repeat and not (copy.counter and anchor.counter)  # it may be a beat slow
         apart_s = math.inf if undated else abs(sent - time)
         if copy.receiver == anchor.receiver or apart_s < SAME_S:
             continue
@@ -64,16 +62,6 @@ def vet(aircraft: Aircraft, message: Message, sky: Sky, tick: Tick) -> None:
         if doubtful:
             counted_s = timings.counted_s(anchor, copy.receiver, copy.reading_s, tick.clocks)
             copy.flags |= UNNAMED * (not abs(counted_s) < timings.FLIGHT_S)
-
-
-@inner
-def may_be_twin(message: Message, reception: Record) -> bool:
-    """Of a copy that a closed message with these bytes named. History does not keep its hearers.
-
-    Only a backlog comes so late, and a second turn would have shown the repeat before that closed.
-    """
-    first_turn = reception.flags < TURN
-    return bool(message.repeat and message.count and first_turn and reception.flags & BACKLOG)
 
 
 @inner
