@@ -63,6 +63,7 @@ RADIO = np.dtype(
         ("zero", "f8"),  # Unix time at which its counter read 0, if it is coupled; or else 0
         ("zero_since", "f8"),  # that holds for the copies that came between these server times
         ("zero_ends", "f8"),
+        ("doubted_until", "f8"),  # 0, unless it was raised on a guess and so proves no time
         ("floor", "f8"),  # of the path that `delay_s` is for (paths.py); NaN with no counter
         ("connection", "i4"),  # of that path
         ("queued", "i4"),  # seconds that its feed is behind, while its zero dates all its copies
@@ -100,7 +101,7 @@ def remap(radios: Array, old_rows: Array) -> Array:
     carried["steady_since"] = 0.0  # the model may be loaded at an earlier time
     carried["delay_s"], carried["delay_spread_s"] = 0.0, np.inf  # a feed may take another route now
     carried["floor"], carried["connection"] = np.nan, ANY_CONNECTION
-    carried[["behind_s", "zero", "zero_since", "zero_ends", "queued"]] = 0
+    carried[["behind_s", "zero", "zero_since", "zero_ends", "doubted_until", "queued"]] = 0
     return carried
 
 

@@ -20,6 +20,7 @@ def prompt_copies():
 
 def longest_delays_s(copies):
     model, longest_s = Stage().model, 0
+    model.radios["zero"] = 0
     calibrator = RadioCalibrator(model.sites, model.radios)
     for now in T0 + np.arange(30):
         training = no_training()._replace(copies=copies[np.ceil(copies["server_time"]) == now])

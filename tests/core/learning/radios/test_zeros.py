@@ -173,3 +173,18 @@ def test_the_level_outlives_every_counter_that_prompt_arrivals_dated():
 def test_a_queued_crowd_whose_counters_all_go_back_gets_no_zeros_from_its_arrivals():
     crowd = Crowd().hears(5).hears(10, 6).hears(20, 6, ZEROS + 4)
     assert not crowd.radios["zero"].any() and not crowd.radios["queued"].any()
+
+
+def test_zeros_that_rise_to_a_delay_which_all_have_kept_for_minutes_are_doubted():
+    """Every line got 2 s slower, or the server's clock leapt by 2 s. The bytes are the same."""
+    crowd = Crowd().hears(5).hears(100, 2, lag_s=2)
+    assert crowd.has(ZEROS) and not crowd.radios["doubted_until"].any()
+    crowd.zeros = Zeros(crowd.hears(150, 2).radios)
+    assert crowd.hears(5, 2).has(ZEROS + 2) and crowd.radios["doubted_until"].all()
+
+
+@pytest.mark.parametrize(("late_s", "doubted"), [(0.2, False), (1, True), (6, True)])
+def test_zeros_prove_nothing_if_a_feed_with_no_counter_is_well_ahead_of_them(late_s, doubted):
+    counted = np.arange(FEEDS) > 0
+    radios = Crowd().hears(15, late_s * counted, clocked=counted).radios[counted]
+    assert ((radios["doubted_until"] > 0) | (radios["zero"] == 0)).tolist() == [doubted] * 7

@@ -9,7 +9,6 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.learning.radios import spells
 
 LATENESS: Final = np.dtype(
     [
@@ -25,7 +24,9 @@ LATENESS: Final = np.dtype(
         ("read_at", "f8"),  # when its last copy with no counter came
         ("flushed_at", "f8"),  # and the first after its last silence
         ("silence_s", "f8"),  # that one's length, unless it has gone on sending since
-        ("spell", spells.SPELL),
+        ("lowest_s", "f8"),  # all such copies of two estimates lay between these; else infinite
+        ("highest_s", "f8"),
+        ("shown_before_s", "f8"),
         ("connection", "i4"),  # that brings most of its copies first
         ("lead", "i4"),  # in such copies, over the others
         ("shown", "?"),  # there has been one since the last estimate
@@ -68,8 +69,6 @@ def note_read(lateness: Record, seen: float) -> None:
 def note(lateness: Record, late_s: float, aircraft: int, seen: float, sure: bool) -> None:
     if seen < lateness.shown_at - _HELD_S:  # from a log that was held up
         return
-    if sure:
-        spells.note(lateness.spell, late_s, aircraft, seen)
     if sure and seen >= lateness.shown_at and late_s > -_LEAST_SPREAD_S:
         lateness.shown_s = min(late_s, lateness.shown_s) if lateness.shown else late_s
         lateness.shown, lateness.shown_at = True, seen
@@ -93,7 +92,7 @@ def end_round(feeds: Array, radios: Array, now: float) -> None:
     But it is no greater than a zero has shown, since a loop's later lap seems late too.
     """
     for row, feed in enumerate(feeds):
-        radio = radios[row]
+        radio, most_s = radios[row], feed.most_s
         if radio.behind_s and not feed.behind_until:  # from before a failover
             feed.estimate_s = feed.before_s = radio.delay_s
             feed.spread_s = _MOST_SPREAD_S
@@ -103,12 +102,16 @@ def end_round(feeds: Array, radios: Array, now: float) -> None:
             feed.shown_until = now + _HELD_S / 2
         elif now < feed.shown_until and feed.second_s < _LEAST_SPREAD_S:
             forget(feed)  # to come first shows nothing
+        feed.lowest_s, feed.highest_s = -np.inf, np.inf
         if feed.second_s > LEAST_S or feed.copies >= _ENOUGH_COPIES:
+            if feed.shown and feed.read_at > now - _HELD_S:
+                feed.lowest_s = min(feed.shown_s, feed.shown_before_s)
+                feed.highest_s, feed.shown_before_s = max(most_s, feed.estimate_s), feed.shown_s
             moved_s = max(abs(feed.second_s - feed.estimate_s), _FADE * feed.spread_s)
             feed.spread_s = min(max(moved_s, _LEAST_SPREAD_S), _MOST_SPREAD_S)
             feed.before_s, feed.estimate_s = feed.estimate_s or feed.second_s, feed.second_s
             forget(feed)
-        if radio.zero:
+        if radio.zero and not radio.doubted_until:
             feed.estimate_s = radio.behind_s = 0.0
         elif feed.estimate_s > LEAST_S:
             feed.behind_until = now + _HELD_S

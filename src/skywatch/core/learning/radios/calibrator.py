@@ -88,8 +88,8 @@ class RadioCalibrator:
     def publish(self, now: float) -> Array:
         """Call this about once a second."""
         radios = self._radios
-        tied = self._zeros.end_round(radios, now)
-        delays.end_round(self._delays, radios, tied, self._zeros.lateness)
+        zeroed = self._zeros.end_round(radios, now)
+        delays.end_round(self._delays, radios, zeroed, self._zeros.lateness)
         steps.end_round(self._steps)
         self._steps["slow"] = radios["delay_s"] > SLOW_S
         stepped = np.flatnonzero(~np.isnan(self._steps["step_db"]))

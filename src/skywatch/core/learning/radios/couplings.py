@@ -38,6 +38,7 @@ _LASTS_S: Final = 60.0  # after a pair's last message
 _AGREED_S: Final = 0.004
 _REMEMBERED_S: Final = 600.0
 _TAKES_OVER_S: Final = 0.7
+_AHEAD_S, _FADE = 0.5, 0.95
 _STEP_S: Final = 0.9  # the floor of a feed whose frames come out of order can rise by less
 
 _ANCHOR: Final = np.dtype(
@@ -56,6 +57,7 @@ _MESSAGE: Final = np.dtype(
     [
         ("key", "i8"),
         ("seen", "f8"),  # its first arrival
+        ("uncounted", "f8"),  # and the first with no counter
         ("sent", "f8"),  # the earliest time that an arrival, a zero or two lags have given
         ("boldest", "f8"),  # and that one lag has
         ("hearers", "i8"),  # `bit_of` each
@@ -92,6 +94,8 @@ COUNTER: Final = np.dtype(
         ("compared_at", "f8"),  # when its last copy came whose time another zero gave too
         ("misses", "i4"),  # such copies in a row that agreed with no other
         ("lowest_by", "u4"),
+        ("preceded", "f4"),  # a fading count of its messages that came before its zero's time
+        ("preceded_by", "u4"),  # the last one's aircraft
     ],
     align=True,
 )
@@ -137,7 +141,7 @@ def has_zero(radio: Record, counter: Record) -> bool:
 
 @inner
 def upset(counter: Record, seen: float) -> None:
-    counter.upset_at, counter.proven.held, counter.misses = seen, False, 0
+    counter.upset_at, counter.proven.held, counter.misses, counter.preceded = seen, False, 0, 0.0
     counter.bound = counter.lowest = math.inf
 
 
@@ -179,7 +183,7 @@ def _message_of(messages: Array, copy: Record) -> Record:
     key = hash_of(int(np.int64(copy.head)), int(np.int64(copy.body)))
     message = messages[key >> 32 & len(messages) - 1]
     if message.key != key or copy.server_time > message.seen + _REMEMBERED_S:
-        message.key, message.hearers = key, 0
+        message.key, message.hearers, message.uncounted = key, 0, math.inf
         message.seen = message.sent = message.boldest = copy.server_time
         message.first.held = message.latest.held = message.loose.held = False
         message.soonest.held = message.sure = False
@@ -196,7 +200,13 @@ def _time(
         return
     message.hearers |= bit
     sent, loose = copy.server_time - copy.lag_s, message.loose
-    zeroed = has_zero(radio, counters[copy.receiver])
+    counter = counters[copy.receiver]
+    zeroed = has_zero(radio, counter)
+    counter.preceded *= _FADE
+    if zeroed and radio.zero + reading_s > message.uncounted + _AHEAD_S:
+        counter.preceded += aircraft != counter.preceded_by
+        counter.preceded_by = aircraft
+    zeroed &= not radio.doubted_until
     sure = zeroed and (coupled or radio.queued) and radio.zero + reading_s < copy.server_time
     if sure:
         sent = radio.zero + reading_s
@@ -206,8 +216,9 @@ def _time(
                 behind.note(counters[anchor.receiver].late, late_s, aircraft, anchor.seen, True)
         message.soonest.held, message.sure = False, message.sure or not is_set_aside(radio)
     elif not (zeroed and copy.clock):
-        late = counters[copy.receiver].late
+        late = counter.late
         if not copy.flags & CLOCKED:
+            message.uncounted = min(message.uncounted, copy.server_time)
             if not behind.leads(late, copy.connection):
                 return
             behind.note_read(late, copy.server_time)

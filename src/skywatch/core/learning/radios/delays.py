@@ -3,7 +3,7 @@
 A delay is of one path. Copies that come by another are on *trial*, and that path takes over once
 several have come in a row.
 
-Such comparisons miss a delay that all feeds gain at once. Zeros show it, and date tied
+Such comparisons miss a delay that all feeds gain at once. Zeros show it, and date coupled
 counters' copies by it. So the two must have one level, or one sending would have two times.
 """
 
@@ -16,7 +16,6 @@ from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine.samples import FASTEST_S, SLOW_S
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, HEARSAY
-from skywatch.core.learning.radios import spells
 from skywatch.core.model import paths
 
 _TRIAL: Final = np.dtype(
@@ -29,8 +28,9 @@ DELAY: Final = np.dtype(
     align=True,
 )
 
-_TIED_SPREAD_S: Final = 0.05
+_ZEROED_SPREAD_S: Final = 0.05
 _QUEUED_SPREAD_S: Final = 0.08
+_FAR_S: Final = 0.25
 _ENOUGH_COPIES: Final = 6
 _TRIAL_COPIES: Final = 4
 _TRIAL_SPREAD_S: Final = 0.6
@@ -51,34 +51,34 @@ def start(radios: Array) -> Array:
     return delays
 
 
-def end_round(delays: Array, radios: Array, tied: Array, lateness: Array) -> None:
+def end_round(delays: Array, radios: Array, zeroed: Array, lateness: Array) -> None:
     """Learn from the copies compared since the last round, and write the result to `radios`.
 
-    The PATHs of `tied` counters overrule it, and so do the spells in `lateness`.
+    The PATHs of `zeroed` counters overrule it, and so does the LATENESS of other feeds.
     """
     _step(delays)
     delays["redated"] = (radios["queued"] != 0) | (radios["behind_s"] > 0.0)
     known = (delays["copies"] >= _ENOUGH_COPIES) & (delays["rounds"] >= 2)
     known |= np.isfinite(radios["delay_spread_s"])
-    late_s = _level(delays, known, radios, tied) if known.any() else 0.0
-    _correct(delays, known, radios, tied, late_s)
-    _follow_spells(delays, lateness, late_s)
+    late_s = _level(delays, known, radios, zeroed) if known.any() else 0.0
+    _correct(delays, known, radios, zeroed, late_s)
+    _follow_zeros(delays, lateness, late_s)
     radios["delay_s"] = np.maximum(delays["delay_s"], 0.0) * known
     radios["delay_spread_s"] = np.where(known, delays["spread_s"], np.inf)
     radios["floor"] = np.where(known, delays["floor"], np.nan)
     radios["connection"] = np.where(known, delays["connection"], paths.ANY_CONNECTION)
 
 
-def _level(delays: Array, known: Array, radios: Array, tied: Array) -> float:
+def _level(delays: Array, known: Array, radios: Array, zeroed: Array) -> float:
     """Shift all delays until the fastest have next to none, unless zeros show that they do.
 
     Returns how late the zeros are. They are, if feeds with no counter are faster than all with one.
     """
-    learned, rows = delays["delay_s"][known], tied["receiver"]
+    learned, rows = delays["delay_s"][known], zeroed["receiver"]
     fastest_s = np.partition(learned, len(learned) // 20)[len(learned) // 20]
     shift_s = FASTEST_S - max(fastest_s, -LIVE_S)
-    same = known[rows] & (np.abs(tied["floor"] - delays["floor"][rows]) < paths.SAME_FLOOR_S)
-    shown_s = tied["floor"] - radios["zero"][rows]
+    same = known[rows] & (np.abs(zeroed["floor"] - delays["floor"][rows]) < paths.SAME_FLOOR_S)
+    shown_s = zeroed["floor"] - radios["zero"][rows]
     lacking_s = (shown_s - delays["delay_s"][rows] - shift_s)[same & (shown_s < LIVE_S)]
     short_s = float(np.median(lacking_s)) if len(lacking_s) else 0.0
     short_s *= abs(short_s) > paths.SAME_FLOOR_S
@@ -87,21 +87,19 @@ def _level(delays: Array, known: Array, radios: Array, tied: Array) -> float:
 
 
 @kernel
-def _follow_spells(delays: Array, lateness: Array, late_s: float) -> None:
-    """Overrule the delay of each feed with no counter that a spell belies."""
+def _follow_zeros(delays: Array, lateness: Array, late_s: float) -> None:
+    """Overrule the delay of a feed with no counter, if all its copies that zeros date belie it."""
     for row, feed in enumerate(delays):
-        spell = lateness[row].spell
-        if spells.is_complete(spell):
-            delay_s, spell.copies = spell.mean_s + late_s, 0
-            uncounted = math.isnan(feed.floor) and lateness[row].read_at >= spell.until
-            if uncounted and -paths.SAME_FLOOR_S < delay_s < LIVE_S:
-                feed.delay_s, feed.connection = max(delay_s, FASTEST_S), lateness[row].connection
-        spell.expected_s = feed.delay_s - late_s
+        shown = lateness[row]
+        delay_s = min(max(feed.delay_s, shown.lowest_s + late_s), shown.highest_s + late_s)
+        belied = abs(delay_s - feed.delay_s) > _FAR_S and -paths.SAME_FLOOR_S < delay_s < LIVE_S
+        if belied and math.isnan(feed.floor):
+            feed.delay_s, feed.connection = max(delay_s, FASTEST_S), shown.connection
 
 
 @kernel
-def _correct(delays: Array, known: Array, radios: Array, tied: Array, late_s: float) -> None:
-    for path in tied:
+def _correct(delays: Array, known: Array, radios: Array, zeroed: Array, late_s: float) -> None:
+    for path in zeroed:
         feed, delay_s = delays[path.receiver], path.floor - radios[path.receiver].zero + late_s
         if known[path.receiver]:
             detour_s = paths.detour_s(feed, path.connection, path.floor)
@@ -111,7 +109,7 @@ def _correct(delays: Array, known: Array, radios: Array, tied: Array, late_s: fl
         if not right and -paths.SAME_FLOOR_S < delay_s < LIVE_S:
             feed.floor, feed.connection = path.floor, path.connection
             feed.delay_s = max(delay_s, FASTEST_S)  # less would raise all the others each round
-            feed.spread_s = feed.spread_s if known[path.receiver] else _TIED_SPREAD_S
+            feed.spread_s = feed.spread_s if known[path.receiver] else _ZEROED_SPREAD_S
             known[path.receiver] = True
 
 

@@ -12,7 +12,9 @@ then finds its *level*, which places all its zeros:
 No zero is better than a wrong one, so a group of slow feeds alone gets no first level.
 
 Only this lets a level rise faster than crystals drift: a whole group has stood just as far behind
-for minutes. That is likelier a leap of the server's clock than a queue.
+for minutes. That is likelier a leap of the server's clock than a queue, but it may be either. So
+those zeros are *doubted* for an hour: they date copies, and prove no time. So are zeros while feeds
+with no counter keep bringing messages before the times that they give.
 """
 
 import math
@@ -32,7 +34,7 @@ from skywatch.core.model.radios import is_set_aside
 _FRESH_RISE: Final = 0.02  # each second, by which a bound from recent arrivals forgets older ones
 _BELIES_S: Final = 60.0
 _FEWEST_BOUNDS, _ONE_MORE_IN = 3, 32  # so that a few forgers cannot make a large group late
-_STANDS_S: Final = 120.0
+_STANDS_S, _DOUBTED_S = 120.0, 3600.0
 _KEPT_S, _STEP_S = 300, 64
 _QUEUE_S, _QUEUE_HELD_S = 1.0, 10.0
 
@@ -109,6 +111,7 @@ def _age(counters: Array, zeros: Array, radios: Array, now: float, elapsed_s: fl
             zeros[row].slow_at = zeros[row].slow_at or now
         if radio.zero and now > radio.zero_ends:
             radio.zero = radio.zero_since = radio.zero_ends = radio.queued = 0
+        radio.doubted_until *= now < radio.doubted_until
         counter.bound += _FRESH_RISE * elapsed_s
         counter.lowest += _FRESH_RISE * elapsed_s
 
@@ -182,8 +185,8 @@ def _settle(
         first += len(group)
         if len(group) > 1:
             level = _vote(counters, zeros, group, now) + DRIFT * elapsed_s
-            if level < math.inf or (level == math.inf and _may_be_prompt(zeros, group, now)):
-                _date(counters, zeros, group, level, now)
+            if not math.isnan(level):
+                _date(counters, zeros, radios, group, level, now)
 
 
 @jit
@@ -215,31 +218,40 @@ def _belies(counter: Record, zero: Record, level: float, now: float) -> bool:
 
 @inner
 def _may_be_prompt(zeros: Array, group: Array, now: float) -> bool:
-    """Of a group with no zeros: a member was prompt by its last, or none was slow by one."""
-    prompt = slow = new = False
+    """Whether its arrivals may give a level. Several members must outweigh one that was slow."""
+    sound = slow = new = 0
     for row in group:
         zero, suspected = zeros[row], now < zeros[row].slow_at + _KEPT_S
-        if zero.former:
-            prompt, slow = prompt or not suspected, slow or suspected
+        if zero.zero or (zero.former and not suspected):
+            sound += 1
         else:
-            new |= not suspected
-    return prompt or (new and not slow)
+            slow, new = slow + (zero.former != 0.0), new + (not suspected)
+    return sound >= _enough(len(group)) if slow else sound + new > 0
 
 
 @jit
-def _date(counters: Array, zeros: Array, group: Array, voted: float, now: float) -> None:
+def _date(
+    counters: Array, zeros: Array, radios: Array, group: Array, voted: float, now: float
+) -> None:
     arrived = _level(np.array([counters[row].bound - zeros[row].offset for row in group]))
     level, stood = min(voted, arrived), 0
+    if level == math.inf or (level < voted - NEAR_S and not _may_be_prompt(zeros, group, now)):
+        return
     for row in group:
         zero = zeros[row]
         if not abs(arrived - level - zero.stood_s) < NEAR_S:
             zero.stood_s, zero.stood_since = arrived - level, now
         stood += now > zero.stood_since + _STANDS_S and zero.stood_s > NEAR_S
-    level = arrived if 2 * stood > len(group) else level
+    doubted_until = np.median(np.array([radios[row].doubted_until for row in group]))
+    if 2 * stood > len(group):
+        level, doubted_until = arrived, now + _DOUBTED_S
+    elif sum([counters[row].preceded > 2.0 for row in group]) >= _enough(len(group)):
+        doubted_until = max(doubted_until, now + _QUEUE_HELD_S)
     for row in group:
         zero, counter = zeros[row], counters[row]
-        if level < math.inf and counter.upset_at != now and not _belies(counter, zero, level, now):
+        if counter.upset_at != now and not _belies(counter, zero, level, now):
             zero.dated, zero.zero = True, level + zero.offset
+            radios[row].doubted_until = doubted_until
 
 
 @jit
