@@ -57,6 +57,7 @@ class Feed(Row):
     first_row: Int32
     queued: Int32
     set_aside: bool
+    doubted: bool  # its zero proves no time
     footing: UInt8
 
 
@@ -83,7 +84,7 @@ def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, first_rows: Array) ->
         if radio.behind_s:
             feed.footing = Footing.BEHIND.value
         feed.share, feed.first_row = clocks[row].share, first_rows[row]
-        feed.set_aside = is_set_aside(radio)
+        feed.set_aside, feed.doubted = is_set_aside(radio), radio.doubted_until > 0.0
 
 
 class Tick(Protocol):

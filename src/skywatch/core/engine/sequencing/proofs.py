@@ -43,7 +43,7 @@ def take_in(message: Message, copy: Copy, feed: Feed, sent: float, measured: boo
         and feed.zero_since <= seen
         and time < min(sent, message.first_seen) + SAME_S
     )
-    if not usable or copy.flags & HEARSAY or message.prompt_counters > 1:
+    if not usable or feed.doubted or copy.flags & HEARSAY or message.prompt_counters > 1:
         return
     measured &= abs(copy.heard - feed.delay_s - time) < SAME_S
     prompt = measured and copy.lag_s <= LONGEST_BATCH_S and not feed.queued
