@@ -5,7 +5,6 @@ import numpy as np
 
 from skywatch.base.records import join
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import BACKLOG, CLOCKED, empty_batch, joined
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.simulation import START
@@ -50,32 +49,21 @@ def restarting(world, frames):
     return moving(world, frames, away_s=12)
 
 
-def newcomer(world, frames, told=False):
-    """Its feeders connect to a frozen node, and leave before it thaws.
-
-    Nothing dates that, unless the node was `told` their floors.
-    """
+def newcomer(world, frames):
+    """Its feeders connect to a frozen node, and leave before it thaws. It cannot date that."""
     times = frames["server_time"]
     held = frames[(times > FAILS) & (times < FAILS + 40)]
     held["server_time"] = RETURNS + held["receiver"] / 200
-    first, frozen, feeds = Intake(), Intake(), np.unique(frames["receiver"][times <= FAILS])
-    before = list(world.take_in(frames[times <= FAILS], connection=1, intake=first))
-    floors = dict(zip(feeds.tolist(), first.floors(feeds), strict=True)) if told else ()
-    thawed = list(world.take_in(held, 2, RETURNS - 0.01, frozen, floors))
+    before = world.take_in(frames[times <= FAILS], connection=1)
+    thawed = list(world.take_in(held, 2, RETURNS - 0.01))
     for copies, *_ in thawed:  # as the ingest node marks them
-        unsure = frozen.are_new(copies["receiver"], FAILS) | (copies["flags"] & CLOCKED == 0)
-        unsure |= not told
-        copies["flags"][unsure] = copies["flags"][unsure] & (255 - CLOCKED) | BACKLOG
+        copies["flags"] = copies["flags"] & (255 - CLOCKED) | BACKLOG
     stays = (
         before,
         thawed,
         world.take_in(frames[times > FAILS + 40], connection=3, connected=FAILS + 40),
     )
     return [*map(joined, zip(*stays, strict=True))]
-
-
-def known_newcomer(world, frames):
-    return newcomer(world, frames, told=True)
 
 
 FAILURES = healthy, frozen, cut_off, moving, restarting, newcomer

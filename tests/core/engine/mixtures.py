@@ -1,7 +1,7 @@
 """Worlds in which a seed mixes whatever can upset dates, identity and order, and their breaches.
 
 `python -m benchmarks.mixed_faults` runs many. A seed draws a sky and its lines. Each connection is
-a stream, as TCP is, to one of three ingest nodes, which tell each other their floors.
+a stream, as TCP is, to one of three ingest nodes.
 """
 
 from dataclasses import replace
@@ -13,7 +13,6 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.sequencing.ordering import LONGEST_HOLD_S
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.clock import COUNTS_PER_S
-from skywatch.core.intake.floors import FLOOR
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import TICK_S, empty_batch, joined
 from skywatch.core.learning.teacher import Calibrator
@@ -30,7 +29,7 @@ SKY = replace(
     **{"attacks_per_minute": 8, "attack_s": 40, "twins": 0},
 )
 SECONDS = np.arange(SKY.duration_s + 10.0)
-NODES, TOLD_EVERY = 3, 15
+NODES = 3
 
 
 def _wandering(random, most_s, step_s):
@@ -147,29 +146,22 @@ def lines(world, mixture):
 
 def logs(times, frames, numbers, nodes):
     """Each tick's batch from each node. A connection has a feed of its own, or an ended one's."""
-    intakes, floors = [Intake() for _ in range(NODES)], np.zeros(SKY.receivers, FLOOR)
-    feeds = np.arange(4 * SKY.receivers)
-    held, at = np.zeros((NODES, len(feeds)), int), np.full(len(feeds), -1)
+    intakes, held = [Intake() for _ in range(NODES)], np.zeros((NODES, 4 * SKY.receivers), int)
     frames["receiver"] += 2 * SKY.receivers * ((numbers - 1) // 2 % 2)
     parts = np.split(np.arange(len(frames)), frames["server_time"].searchsorted(times, "right"))
-    for tick, (now, rows) in enumerate(zip(times, parts, strict=False)):
+    for now, rows in zip(times, parts, strict=False):
         batches = []
         for node, intake in enumerate(intakes):
             own = rows[nodes[rows] == node]
             for row in own[held[node, frames["receiver"][own]] != numbers[own]]:
                 feed = int(frames["receiver"][row])
                 if held[node, feed] != numbers[row]:
-                    held[node, feed], at[feed] = numbers[row], node
+                    held[node, feed] = numbers[row]
                     intake.reconnected(feed, frames["server_time"][row])
-                    intake.recall(feed, floors[feed % SKY.receivers])
             batches.append(batch := intake.take(frames[own], now))
             batch.receptions["connection"] = held[node, batch.receptions["receiver"]]
             for records in batch:
                 records["receiver"] %= SKY.receivers
-            due = feeds[(at == node) & (feeds % TOLD_EVERY * 10 == tick % (10 * TOLD_EVERY))]
-            for feed, floor in zip(due, intake.floors(due), strict=True):
-                if floor["seen"] > floors["seen"][feed % SKY.receivers]:
-                    floors[feed % SKY.receivers] = floor
         yield batches
 
 

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import joined
 from tests.core.engine.failures import FAILS, RETURNS, cut_off, healthy
 from tests.core.engine.test_promises import BREACHES
@@ -31,24 +30,18 @@ def second_path(slower_s):
     return fault
 
 
-def redial(slower_s, told=False):
+def redial(slower_s):
     """An only connection moves to another node and back. What was on its way still arrives."""
 
     def fault(world, frames):
-        times, stays, floors = frames["server_time"], [], {}
+        times, stays = frames["server_time"], []
         for number, since, until in ((1, 0, FAILS), (2, FAILS, RETURNS), (3, RETURNS, np.inf)):
-            stay, intake = frames[(times > since) & (times <= until)], Intake()
+            stay = frames[(times > since) & (times <= until)]
             stay["server_time"] += slower_s * (number == 2)
-            stays.append(list(world.take_in(stay, number, since, intake, floors)))
-            feeds = np.unique(stay["receiver"])
-            floors = dict(zip(feeds.tolist(), intake.floors(feeds), strict=True)) if told else {}
+            stays.append(world.take_in(stay, number, since))
         return [*map(joined, zip(*stays, strict=True))]
 
     return fault
-
-
-def known_redial(slower_s):
-    return redial(slower_s, told=True)
 
 
 def rerouted(slower_s):
@@ -62,4 +55,4 @@ def rerouted(slower_s):
     return fault
 
 
-CHANGES = second_path, redial, known_redial, rerouted
+CHANGES = second_path, redial, rerouted

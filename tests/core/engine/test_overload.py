@@ -6,10 +6,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skywatch.core.intake.intake import Intake
-from skywatch.core.intake.records import joined
 from skywatch.testbed.simulator.simulation import START
-from tests.core.engine.failures import healthy, run
+from tests.core.engine.failures import healthy, moving, run
 from tests.core.engine.stage import T0, Stage, cruise, first
 from tests.core.engine.test_promises import BREACHES, WORLDS
 from tests.core.engine.worlds import World
@@ -42,19 +40,6 @@ def behind(most_s, step_s):
     return delay
 
 
-def introduced(world, frames):
-    """Its feeders keep moving, to nodes that were told their floors 15 s before."""
-    times, stays, floors = frames["server_time"], [], {}
-    for number, since in enumerate(np.arange(START + 0.1, world.times[-1], 30)):
-        stay, intake = frames[(times > since) & (times <= since + 29.9)], Intake()
-        stays.append(world.take_in(stay, 2 + number, since, floors=floors))
-        early = stay[stay["server_time"] < since + 15]
-        list(world.take_in(early, 0, since, intake, floors))
-        feeds = np.unique(early["receiver"])
-        floors = floors | dict(zip(feeds.tolist(), intake.floors(feeds), strict=True))
-    return [*map(joined, zip(*stays, strict=True))]
-
-
 OVERLOADS = {"read seldom": read_seldom, "3.5 s": behind(3.5, 2), "24 s": behind(24, 6)}
 
 
@@ -79,7 +64,7 @@ def test_every_message_gets_one_verdict_in_a_lawful_order(repeating, overload):
 
 @pytest.mark.parametrize("overload", ["3.5 s", "24 s"])
 def test_feeders_that_move_while_they_are_behind_break_no_promise(repeating, overload):
-    assert breaches(repeating, overload, introduced) == {}
+    assert breaches(repeating, overload, moving) == {}
 
 
 @pytest.mark.parametrize("undated_after_s", [-0.01, 0.01])

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.intake.records import BACKLOG
-from tests.core.engine.failures import frozen, healthy, known_newcomer, newcomer, run
+from tests.core.engine.failures import frozen, healthy, newcomer, run
 from tests.core.engine.stage import T0, Stage, cruise, first, near
 from tests.core.engine.test_promises import BREACHES, THIN
 from tests.core.engine.test_repeats import assert_alike, judged, still, without_counters
@@ -114,7 +114,7 @@ def test_a_repeat_is_judged_though_it_is_less_than_half_a_second_after_another()
 
 @pytest.mark.parametrize(
     ("claims", "fault"),
-    [(wobbling, frozen), (laps, frozen), (laps, newcomer), (laps, known_newcomer)],
+    [(wobbling, frozen), (laps, frozen), (laps, newcomer)],
 )
 def test_a_thin_crowds_counters_get_a_verdict_for_every_repeat_that_they_show(claims, fault):
     db = run(repeating(World(replace(THIN, seed=201, world_seed=201)), claims), fault, both=False)

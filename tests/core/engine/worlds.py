@@ -35,7 +35,7 @@ class World:
         count = round((scenario.duration_s + DRAIN_S) / TICK_S)
         self.times = (START + TICK_S * np.arange(1, count + 1)).round(3)
 
-    def take_in(self, frames, connection=0, connected=None, intake=None, floors=()):
+    def take_in(self, frames, connection=0, connected=None, intake=None):
         """Each tick's batch, from an ingest node that sees these frames."""
         frames, intake = (
             frames[np.argsort(frames["server_time"], kind="stable")],
@@ -43,8 +43,6 @@ class World:
         )
         for feed in np.unique(frames["receiver"]) if connected else ():
             intake.reconnected(feed, connected)
-            if feed in floors:
-                intake.recall(int(feed), floors[feed])
         ends = frames["server_time"].searchsorted(self.times, "right")
         for now, part in zip(self.times, np.split(frames, ends), strict=False):
             batch = intake.take(part, now)

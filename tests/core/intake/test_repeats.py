@@ -74,3 +74,10 @@ def test_after_the_other_parity_only_the_very_same_counter_is_an_echo(back_s, ec
     frames = frames_of(heard, counter(heard - [0, 0, back_s]))
     frames["data"] = [list(position(1, serial)) for serial in (7, 7 + (1 << 34), 7)]
     assert np.any(take_all(frames, turns=True).receptions["flags"] & HEARSAY) == echo
+
+
+def test_a_radarcapes_repeat_is_counted_though_a_first_burst_hides_the_format_of_its_stamps():
+    frames = frames_of(np.full(2, START + 30), [40_000 << 30, 40_000 << 30 | 500_000_000])
+    frames["data"] = list(position(1, 7))
+    flags = take_all(frames, turns=True).receptions["flags"]
+    assert (flags // TURN + 1).tolist() == [1, 2] and not np.any(flags & HEARSAY)

@@ -26,7 +26,7 @@ from skywatch.core.engine.sequencing.grouping import group
 from skywatch.core.engine.sequencing.identity.memos import MOST_AT_ONCE
 from skywatch.core.engine.sequencing.naming import vote
 from skywatch.core.engine.sequencing.records import MAX_COPIES
-from skywatch.core.engine.sequencing.redating import pick_for_ties
+from skywatch.core.engine.sequencing.redating import pick_for_couplings
 from skywatch.core.engine.snapshot import Keep, Snapshot
 from skywatch.core.engine.sorting import by_aircraft
 from skywatch.core.engine.tracking.tracker import Tracker
@@ -69,7 +69,7 @@ class Engine:
         self.listening.update(batch.uptimes, len(model.clocks))
         tick = self._tick_at(model, now, issued)
         picked = np.empty(len(receptions), bool)
-        pick_for_ties(receptions, self._feeds, picked)
+        pick_for_couplings(receptions, self._feeds, picked)
         copies = receptions.compress(picked)  # before they are redated
         self._group(receptions, slots, tick)
         self._name(batch.squitters, now)

@@ -9,8 +9,8 @@ from collections.abc import Iterable
 import numpy as np
 
 from skywatch.base import edition
-from skywatch.base.jit import Array, Record
-from skywatch.core.intake import fixes, floods, floors, lag, passes, stations
+from skywatch.base.jit import Array
+from skywatch.core.intake import fixes, floods, lag, passes, stations
 from skywatch.core.intake.feeds import FEED
 from skywatch.core.intake.merging import RADIOS
 from skywatch.core.intake.quarantine import Reason
@@ -86,20 +86,12 @@ class Intake:
         self._make_room(len(on_probation))
         self._feeds["on_probation"][: len(on_probation)] = on_probation
 
-    def floors(self, feeds: Array) -> Array:
-        """A FLOOR for each of these feeds."""
-        return floors.describe(self._feeds, feeds)
-
-    def recall(self, feed: int, floor: Record) -> None:
-        """Begin a feed that has just `reconnected` from another intake's FLOOR, if newer."""
-        floors.recall(self._feeds, feed, *floor.item())
-
     def interrupted(self) -> None:
         """Start a new span for every feed."""
         self._feeds["pace"]["since"] = 0.0
 
     def are_new(self, feeds: Array, since: float) -> Array:
-        """Which of these feeds' clocks were first tied to the server's after this time."""
+        """Which of these feeds' clocks got their present floors after this time."""
         return np.asarray(self._feeds["track"]["adopted"][feeds] >= since)
 
     def are_live(self, feeds: Array, now: float) -> Array:

@@ -271,7 +271,7 @@ def _stray(track: Record, seconds: float, time: float, lag: float) -> int:
         track.run_epoch += 1
     if _run_is_floor(track, offset, time):
         track.run_floor = min(track.run_floor, track.run_carried)
-        adopt_run(track, seconds, time)
+        _adopt_run(track, seconds, time)
         return int(track.epoch)
     if track.epoch and lag > 0.0 and _is_delay(track, lag, time):
         _explain(track, seconds, time)
@@ -318,7 +318,7 @@ def _run_is_floor(track: Record, offset: float, time: float) -> bool:
 
 
 @inner
-def adopt_run(track: Record, seconds: float, time: float) -> None:
+def _adopt_run(track: Record, seconds: float, time: float) -> None:
     if not track.epoch:
         track.mean_lag_s, track.orderly_from = LIVE_S / 3.0, max(track.orderly_from, time + LIVE_S)
     track.former_floor, track.former_epoch = track.floor, track.epoch

@@ -10,6 +10,7 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.intake import spans
+from skywatch.core.intake.clock import could_be_gps
 from skywatch.core.intake.records import HEARSAY, MOST_TURNS, TURN
 
 SAME_S: Final = 0.2
@@ -18,6 +19,7 @@ SAME_S: Final = 0.2
 _PARITY_BIT = 34
 _LATER_SWEEP_S, _NEXT_SWEEP_S = 0.15, 0.3
 _LONGEST_BURST_S = 30.0  # a counter that gains more than this on the server's clock has jumped
+_GPS_RATE = 90.0  # of a Radarcape's stamps, until they are known not to be a 12 MHz count
 _ECHOING, _ECHO_MEMORY = 0.15, 256.0
 _NEAR = 0.25  # of a feed's `spacing`
 _SPACING_UP, _SPACING_DOWN = 1.01, 0.91  # so it follows the tenth percentile
@@ -55,7 +57,8 @@ def count(
     turn, doubled, echo = 1, False, False
     if body == last.body:
         waited_s, step_s = time - last.time, reading_s - last.reading_s
-        counted = abs(step_s) < waited_s + _LONGEST_BURST_S
+        misread = not feed.rate.proven and could_be_gps(frame.clock)
+        counted = abs(step_s) < (waited_s + _LONGEST_BURST_S) * (_GPS_RATE if misread else 1.0)
         if last.connection != feed.connections:  # it may be sending the same frames again
             turn += last.turn * (counted and step_s >= SAME_S)
         elif counted:

@@ -96,7 +96,6 @@ def warm() -> None:
     for feed, time in enumerate((100.0, 200.0)):  # one feed has a layout of its own
         frames["receiver"] = feed
         batcher.intake.take(frames, time)
-    batcher.intake.recall(0, batcher.intake.floors(np.zeros(1, int))[0])
     receptions = np.zeros(1, RECEPTION)
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
     receipts_for(receptions, np.zeros(1, bool))
@@ -163,7 +162,6 @@ class _Ingest:
             for job in (
                 self._courier.run(),
                 self._stand_aside_while_lent(),
-                self._batcher.introductions.exchange(self._node.store.bus),
                 self._drain_if_removed(),
                 self._notice_cuts(),
                 self._doubt_registry_while_cut_off(),

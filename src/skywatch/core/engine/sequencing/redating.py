@@ -30,7 +30,7 @@ from skywatch.core.intake.repeats import SAME_S
 _MOST_HIDDEN_S: Final = 600.0  # a counter that says more has restarted
 _GROWTH_S: Final = 2.5  # of a queue since the model measured it, or on a slower connection
 _STEP_S: Final = 0.4  # less is the jitter of a floor
-_LEAST_RECEIVERS: Final = 40  # ties get as many copies as so many hear, at least
+_LEAST_RECEIVERS: Final = 40  # couplings get as many copies as so many hear, at least
 _QUEUE_LASTS_S: Final = 10.0  # after the last message that came from it
 
 
@@ -45,11 +45,10 @@ def redate(reception: Record, feed: Record) -> None:
     hidden_s = lag_s - reception.lag_s * (not undated)
     if math.isnan(lag_s):
         return
-    new_run = not clocked and reception.flags & YOUNG
+    new_run = not clocked and reception.flags & YOUNG and (feed.queued or not undated)
     if not feed.queued:
-        stale = clocked and hidden_s < -_STEP_S and lag_s > -SAME_S  # a floor from before a step
-        if undated or new_run or not (moved and (hidden_s > LIVE_S or stale)):
-            reception.flags |= YOUNG * (not (clocked or undated) and hidden_s > _STEP_S)
+        if not undated and (new_run or not (moved and hidden_s > LIVE_S)):
+            reception.flags |= YOUNG * (not clocked and hidden_s > _STEP_S)
             return
     elif clocked and not moved and feed.zero + hidden_s > feed.floor + _STEP_S:
         new_run = not _is_given_up(reception.lag_s, hidden_s, feed.queued)
@@ -83,7 +82,7 @@ def lag_by_zero(reception: Record, feed: Record) -> tuple[float, int]:
 
 
 @kernel
-def pick_for_ties(receptions: Array, feeds: Rows[Feed], picked: Array) -> None:
+def pick_for_couplings(receptions: Array, feeds: Rows[Feed], picked: Array) -> None:
     """By their bytes alone, so that a message's copies are picked alike whenever they come.
 
     A busy receiver's own share can fall to nothing, since clocks get enough of it through others'.

@@ -20,7 +20,6 @@ from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, GPS_CLOCK, Ba
 from skywatch.core.intake.spans import STEPS_PER_S
 from skywatch.core.intake.stamps import stamp
 from skywatch.live.ingest.batching.feeds import Feeds
-from skywatch.live.ingest.batching.introductions import Introductions
 from skywatch.live.ingest.batching.parser import Parser, Piece
 from skywatch.live.ingest.batching.quarantines import Quarantines
 from skywatch.live.ingest.batching.siblings import Siblings
@@ -55,7 +54,6 @@ class Batcher:
         self.frames_by_feed: Array = np.zeros(0, np.int64)  # how many the last cut had, of any kind
         self.unknown = UnknownFeeders()
         self.quarantines = Quarantines(self.intake, self.feeds)
-        self.introductions = Introductions(self.intake, self.feeds)
         self._unsure: list[int] = []  # the last cut's feeds whose frames' ages are in doubt
         self.on_probation: Array = np.zeros(0, np.int64)  # receivers
         self._parting: dict[tuple[Connection, int], int] = {}  # see `delist`; by hub and its id
@@ -187,8 +185,6 @@ class Batcher:
             opened = self._time - max(connection.waited_s - LIVE_S, 0.0) * self.is_thawing
             feed = connection.feeds[receiver] = self.feeds.open(receiver, connection, opened)
             self.intake.reconnected(feed, time)
-            if not connection.relay:  # which says itself how old its frames are
-                self.introductions.introduce(feed, receiver)
         return feed
 
     def _unframe(self, connection: Connection) -> list[Piece]:
