@@ -1,6 +1,6 @@
 # A timestamp that is too high can cost a queued feed part of its lag
 
-Open where the queue is about as long as the error. Found by an independent test of [the handling of steps](../order-by-proof.md), which brought it in. Six of eight feeds fall 20 s behind, and 1 stamp in 500 is too high.
+Found by an independent test of [the handling of steps](../order-by-proof.md), which brought it in. Six of eight feeds fall 20 s behind, and 1 stamp in 500 is too high.
 
 **Cause.** The next true frame seemed a step back, and kept the false frame's lag.
 
@@ -31,6 +31,9 @@ Stragglers and steps forward were dated as before.
 So a leap must be four times the feed's usual gap between frames, and a shorter one still costs a quiet feed its lag. The 872 are nearly all of two streams that are flushed every 1.5 s, and are untraced.
 
 **Why it was undone.** An independent test gave feeds that were 1.5 s slow a prompt second connection, which is plain use. In two worlds 127 pairs were misordered and 63 messages judged twice. Without the fix, none is.
-The slow connection's next frame probably passes for a return. Untried: undoing a leap only on the connection that leapt.
+The slow connection's next frame probably passes for a return. 
+**The cure.** Nothing is undone. A frame that seems prompt, straight after one that was queued, is dated by the floor and changes nothing else. Only a second such frame ends the queue.
+A prompt second path is believed one frame later than before. A burst of stamps that are all too high by just the queue still ends it, as does a queue that drains just before its counter steps back: the bytes are the same.
+Either way the next frames are dated too late, which is the safe side, until the counter is coupled again.
 
-Test: `test_stamps_that_are_too_high_cost_a_queued_feed_no_other_frames_date` in tests/core/intake/test_long_queues.py, where one case is expected to fail.
+Test: `test_stamps_that_are_too_high_cost_a_queued_feed_no_other_frames_date` in tests/core/intake/test_long_queues.py.

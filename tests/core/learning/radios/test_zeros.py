@@ -188,3 +188,9 @@ def test_zeros_prove_nothing_if_a_feed_with_no_counter_is_well_ahead_of_them(lat
     counted = np.arange(FEEDS) > 0
     radios = Crowd().hears(15, late_s * counted, clocked=counted).radios[counted]
     assert ((radios["doubted_until"] > 0) | (radios["zero"] == 0)).tolist() == [doubted] * 7
+
+
+def test_feeds_that_intake_knows_to_be_queued_give_no_first_level():
+    crowd = Crowd().hears(20, 6, lag_s=6)
+    assert not crowd.radios["zero"].any()
+    assert crowd.hears(15).has(ZEROS)

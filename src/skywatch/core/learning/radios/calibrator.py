@@ -87,9 +87,9 @@ class RadioCalibrator:
 
     def publish(self, now: float) -> Array:
         """Call this about once a second."""
-        radios = self._radios
+        radios, counters = self._radios, self._zeros.counters
         zeroed = self._zeros.end_round(radios, now)
-        delays.end_round(self._delays, radios, zeroed, self._zeros.lateness)
+        delays.end_round(self._delays, radios, zeroed, counters["late"])
         steps.end_round(self._steps)
         self._steps["slow"] = radios["delay_s"] > SLOW_S
         stepped = np.flatnonzero(~np.isnan(self._steps["step_db"]))
@@ -107,8 +107,8 @@ class RadioCalibrator:
         radios["state"][self._on_probation] = RadioState.PROBATION
         published = radios.copy()
         published["gain_db"][self._steps["idle"]] = np.nan
-        behind.replace_delays(self._zeros.lateness, published)
-        delays.leave_to_zeros(published, self._zeros.proven)
+        behind.replace_delays(counters["late"], published)
+        delays.leave_to_zeros(published, counters["proven"])
         round_radios(published, self._published)
         self._published = published
         return published

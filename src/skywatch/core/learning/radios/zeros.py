@@ -60,7 +60,7 @@ PATH: Final = np.dtype([("receiver", "i8"), ("connection", "i8"), ("floor", "f8"
 class Zeros:
     def __init__(self, radios: Array) -> None:
         self._couplings, self._now = couplings.Couplings(len(radios)), 0.0
-        self._counters, self._zeros = couplings.new_counters(radios[:0]), np.zeros(0, _ZERO)
+        self.counters, self._zeros = couplings.new_counters(radios[:0]), np.zeros(0, _ZERO)
         self._joints = np.zeros(0, couplings.PAIR)  # those that held the last groups together
         self._copies: list[Array] = []
         self.add(radios)
@@ -68,7 +68,7 @@ class Zeros:
     def add(self, radios: Array) -> None:
         zeros = np.zeros(len(radios), _ZERO)
         zeros["zero"] = radios["zero"] + FASTEST_S * (radios["zero"] != 0.0)
-        self._counters = np.append(self._counters, couplings.new_counters(radios))
+        self.counters = np.append(self.counters, couplings.new_counters(radios))
         self._zeros = np.append(self._zeros, zeros)
         if len(self._zeros) > 2 * self._couplings.receivers:
             self._couplings = couplings.Couplings(len(self._zeros))
@@ -79,7 +79,7 @@ class Zeros:
 
     def end_round(self, radios: Array, now: float) -> Array:
         """Write the zeros to `radios`. Returns the PATH of each receiver that has shown one."""
-        counters, zeros = self._counters, self._zeros
+        counters, zeros = self.counters, self._zeros
         elapsed_s, self._now = min(max(now - (self._now or now), 0.0), _STANDS_S), now
         _age(counters, zeros, radios, now, elapsed_s)
         borne = self._couplings.note(join(self._copies, RECEPTION), counters, radios)
@@ -91,16 +91,8 @@ class Zeros:
         _settle(counters, zeros, radios, np.argsort(zeros["root"], kind="stable"), now, elapsed_s)
         paths = np.zeros(len(zeros), PATH)
         count = _publish(counters, zeros, radios, now, paths)
-        behind.end_round(self.lateness, radios, now)
+        behind.end_round(counters["late"], radios, now)
         return paths[:count]
-
-    @property
-    def proven(self) -> Array:
-        return np.asarray(self._counters["proven"])
-
-    @property
-    def lateness(self) -> Array:
-        return np.asarray(self._counters["late"])
 
 
 @kernel
@@ -217,11 +209,12 @@ def _belies(counter: Record, zero: Record, level: float, now: float) -> bool:
 
 
 @inner
-def _may_be_prompt(zeros: Array, group: Array, now: float) -> bool:
+def _may_be_prompt(counters: Array, zeros: Array, group: Array, now: float) -> bool:
     """Whether its arrivals may give a level. Several members must outweigh one that was slow."""
     sound = slow = new = 0
     for row in group:
         zero, suspected = zeros[row], now < zeros[row].slow_at + _KEPT_S
+        suspected |= counters[row].last.lag_s > LIVE_S
         if zero.zero or (zero.former and not suspected):
             sound += 1
         else:
@@ -235,21 +228,21 @@ def _date(
 ) -> None:
     arrived = _level(np.array([counters[row].bound - zeros[row].offset for row in group]))
     level, stood = min(voted, arrived), 0
-    if level == math.inf or (level < voted - NEAR_S and not _may_be_prompt(zeros, group, now)):
+    if not (level >= voted - NEAR_S or _may_be_prompt(counters, zeros, group, now)):
         return
     for row in group:
         zero = zeros[row]
         if not abs(arrived - level - zero.stood_s) < NEAR_S:
             zero.stood_s, zero.stood_since = arrived - level, now
         stood += now > zero.stood_since + _STANDS_S and zero.stood_s > NEAR_S
-    doubted_until = np.median(np.array([radios[row].doubted_until for row in group]))
+    doubted_until = np.sort(np.array([radios[row].doubted_until for row in group]))[len(group) // 2]
     if 2 * stood > len(group):
         level, doubted_until = arrived, now + _DOUBTED_S
     elif sum([counters[row].preceded > 2.0 for row in group]) >= _enough(len(group)):
         doubted_until = max(doubted_until, now + _QUEUE_HELD_S)
     for row in group:
         zero, counter = zeros[row], counters[row]
-        if counter.upset_at != now and not _belies(counter, zero, level, now):
+        if level < math.inf and counter.upset_at != now and not _belies(counter, zero, level, now):
             zero.dated, zero.zero = True, level + zero.offset
             radios[row].doubted_until = doubted_until
 
