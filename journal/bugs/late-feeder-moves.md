@@ -36,4 +36,6 @@ A recalled floor was taken for a restart if the new connection's first frame had
 **The limit.** A counter that no node has yet proved and told of gains nothing. That takes up to about 25 s from a feeder's first connection. In the second seed one receiver was misdated from its first
 move on, probably for that reason. With no prompt frame ever, a feed that is 4 s behind and a counter that began 4 s later give the same bytes. See [slow feeds](slow-feed-second-seq.md).
 
-Tests: tests/live/ingest/test_introductions.py, and those about moves in tests/core/engine/test_overload.py.
+**Since then** the zeros date such feeders, and identity rests on counting. So nodes [no longer tell each other floors](../what-each-estimator-earns.md).
+
+Tests: those about moves in tests/core/engine/test_overload.py.

@@ -31,4 +31,6 @@ The same number of aircraft were alerted, and no honest one. In the third row 23
 
 **What is left** belongs to [slower-path-misorders](slower-path-misorders.md) and [verdict-names-other-message](verdict-names-other-message.md): a spell takes a second or two, and needs two tied counters.
 
+The *spells* of this entry have since been [folded into the feeds' lateness](../what-each-estimator-earns.md), and the word now means an aircraft's time under one effect.
+
 Test: tests/core/engine/test_unequal_paths.py.

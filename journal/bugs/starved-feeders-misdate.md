@@ -1,6 +1,6 @@
 # When every feeder falls far behind, messages and alerts are dated late
 
-Open, with most causes cured. Two [starved clusters](../rerunning-old-bugs.md) showed it. Only the rows that broke promises were kept, so each cause is one that gives like rows offline.
+Cured: a time that nothing proves is [now published as a bound](#cured-a-guess-is-no-longer-published-as-a-fact). Two [starved clusters](../rerunning-old-bugs.md) showed it. Only the rows that broke promises were kept, so each cause is one that gives like rows offline.
 
 **The scenes.** The fault rig's spoofs, with 100 receivers and 150 aircraft, from a cold start and with no second looks: 50,000 to 62,000 messages. Delays are applied as in `benchmarks/late_feeds.py`,
 to two groups, each with up to 0.6 s of its own each second. The first two curves were read from the clusters' rows.
@@ -70,7 +70,7 @@ But it told too few for test_guesses.py (97.4%, of 99% asked) and for one case o
 
 **Fix.** Such a message's [time is now doubted](../doubting-leaps.md). Wrong ones went from 188 to 0 where all feeds stall, and from 1,667 to 80 where they also redial.
 
-## Also open
+## What was still open then
 
 | cause | the clusters' rows | best untried cure |
 | --- | --- | --- |
@@ -89,11 +89,9 @@ Of the 676 rows with a spare verdict, 592 were of repeated bytes, as in [a known
 - Nine healthy machines had six pairs out of order, each while a data centre was cut off. They were sent 1 to 14 ms apart, by [two transmitters on one address](two-transmitters-out-of-order.md), which is since traced.
   Three worlds with `twins=0.5` gave none, with or without a cut. Nor did they give a `lost` too early, of which those machines had four.
 
-Tests: tests/core/intake/test_long_queues.py, and tests/core/engine/test_starved_feeders.py, where half pace is an expected failure. The other open causes have no test.
-
 ## In worlds of mixed faults
 
-[Most causes are cured](../order-by-proof.md). These are left, on seeds 2001 to 2200:
+[Most causes are cured](../order-by-proof.md). These were left, on seeds 2001 to 2200:
 
 | seed | what happens | untried cure |
 | --- | --- | --- |
@@ -113,4 +111,14 @@ Two more are untraced. In both, all counters step and feeders redial: 4317 has 7
 | 39 with steps and repeats, from seed 4001 | 2,645; 2,373 | 11; 0 | 1; 1 | 139,202; 138,917 | 541; 541 |
 | 70 fresh ones with steps and lags, from 5001 | 3,678; 1,283 | 6; 5 | 15; 2 | 290,816; 290,783 | 616; 616 |
 
-Sharing no step through an aircraft that repeats its bytes cured 4016 too, but left 1,767 in 2166. Seed 4016 is in test_mixed_faults.py.
+Sharing no step through an aircraft that repeats its bytes cured 4016 too, but left 1,767 in 2166.
+
+## Cured: a guess is no longer published as a fact
+
+Every cause above ends in a feed whose delay nothing has measured. Its bytes are those of a prompt feed in a later sky, so no estimator can cure it.
+A verdict now says `arrived` for such a message, and gives its first arrival. In four worlds at half pace from the start, 1,729 of 8,156 messages were `arrived`. None of the rest was more than 1.03 s late, of which 0.18 s was a delay that every feed had.
+
+The late levels of seeds 2166 and 2076 came from the zeros, which [no longer rise](../voting-on-steps.md), and from floors that [are no longer told](../what-each-estimator-earns.md).
+What is left is [a step that nobody has seen yet](unseen-step-passes-for-proof.md).
+
+Tests: tests/core/intake/test_long_queues.py, tests/core/learning/radios/test_zeros.py, and tests/core/engine/test_starved_feeders.py.
