@@ -24,7 +24,8 @@ def issue_late(
     within_s = hindsight.leeway_s(message, tick.feeds)
     gap = hindsight.find_gap(sky.pages, aircraft, message, work, within_s)
     placed = aircraft.last_time + message.lead_s if message.lead_s > 0.0 else gap.placed
-    message.timed = proofs.bears_out(message, placed, gap.on_path)
+    sure = gap.on_path and aircraft.unproven_until < placed
+    message.timed = proofs.bears_out(message, placed, sure)
     after_seq = hindsight.after_seq(gap, aircraft, message)
     lat, lon = hindsight.decode(gap, message.body)
     if gap.on_path or math.isnan(claim.lat):

@@ -102,7 +102,7 @@ def overdue_at(message: Message) -> float:
 def fix_time(sky: Sky, aircraft: Aircraft, message: Message, open_: Array) -> None:
     """Make the time of the next message in order agree with that order, and settle its basis."""
     claim, placed = message.claim, aircraft.last_time + message.lead_s
-    sure = aircraft.last_timed or message.counters > 1
+    sure = aircraft.last_timed
     timed = proofs.bears_out(message, placed, sure)
     misdated = message.clocked or message.footing == Footing.BEHIND.value
     misdated &= claim.time < aircraft.last_time - _SOONER_S

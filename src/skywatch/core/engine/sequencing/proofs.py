@@ -78,10 +78,11 @@ def is_proven(message: Message) -> bool:
 def bears_out(message: Message, placed: float, sure: bool) -> bool:
     """Whether its time may be published as that of its sending.
 
-    `placed` is the time that its place gives, or NaN. A later one shows that a lone counter may
-    have stepped after all. If it is `sure`, it can stand in for an unbroken connection.
+    `placed` is the time that its place gives, or NaN. Another time shows that a lone counter may
+    have stepped after all. If it is `sure`, being reckoned from a proven time, it can stand in for
+    an unbroken connection.
     """
-    ahead_s = placed - message.since
-    second_sign = is_proven(message) or (message.unbroken and not ahead_s > UNSEEN_STEP_S)
-    second_sign |= sure and abs(ahead_s) < UNSEEN_STEP_S
+    apart_s = abs(placed - message.since)
+    second_sign = is_proven(message) or (message.unbroken and not apart_s > UNSEEN_STEP_S)
+    second_sign |= sure and apart_s < APART_S
     return second_sign and abs(message.claim.time - message.since) < UNSEEN_STEP_S
