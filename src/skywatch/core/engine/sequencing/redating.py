@@ -45,10 +45,10 @@ def redate(reception: Record, feed: Record) -> None:
     hidden_s = lag_s - reception.lag_s * (not undated)
     if math.isnan(lag_s):
         return
-    new_run = not clocked and reception.flags & YOUNG and (feed.queued or not undated)
+    new_run = not clocked and reception.flags & YOUNG
     if not feed.queued:
-        if not undated and (new_run or not (moved and hidden_s > LIVE_S)):
-            reception.flags |= YOUNG * (not clocked and hidden_s > _STEP_S)
+        if undated or new_run or not (moved and hidden_s > LIVE_S):
+            reception.flags |= YOUNG * (not (clocked or undated) and hidden_s > _STEP_S)
             return
     elif clocked and not moved and feed.zero + hidden_s > feed.floor + _STEP_S:
         new_run = not _is_given_up(reception.lag_s, hidden_s, feed.queued)
