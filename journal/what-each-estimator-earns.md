@@ -1,0 +1,67 @@
+# What each estimator of dates earns
+
+**The problem.** Eighteen files dated a copy, and each had been added to cure one scene. Once identity rested on counting and order on proof, some might have been dead weight.
+
+**The test.** A throwaway script switched each off alone, by clearing its state at every tick or leaving its part out of the model. The engine was an early form of the one that orders by proof, so compare within a table.
+
+## Mixed faults
+
+Seeds 8001 to 8080, with 738,755 messages. `sent` is of the 635,000 or so that a counter heard.
+
+| without | second `seq` | spare | order | wrong `after_seq` | outvoted | late | `sent` | alerted |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| nothing | 2 | 34 | 0 | 0 | 21 | 64,155 | 592,411 | 587 |
+| `couplings` and `zeros` | 248 | 442 | 39 | 2 | 349 | 70,275 | 0 | 557 |
+| `redating` | 429 | 616 | 35 | 66 | 375 | 64,685 | 568,569 | 581 |
+| `behind` | 6 | 86 | 3 | 11 | 264 | 60,855 | 592,429 | 588 |
+| `delays` | 3 | 26 | 12 | 1 | 13 | 69,189 | 577,083 | 582 |
+| only their correction by zeros | 2 | 27 | 0 | 0 | 32 | 64,295 | 590,757 | 584 |
+| `paths` | 1 | 32 | 1 | 0 | 21 | 64,023 | 592,095 | 586 |
+| `spells` | 2 | 34 | 0 | 0 | 21 | 64,165 | 592,401 | 588 |
+| `floors` and `introductions` | 1 | 39 | 0 | 0 | 21 | 63,669 | 594,771 | 587 |
+| `cadence` | 2 | 41 | 0 | 0 | 21 | 64,478 | 589,318 | 585 |
+| `queues` | 2 | 51 | 0 | 0 | 24 | 64,522 | 590,896 | 584 |
+| `rate` | 2 | 29 | 0 | 0 | 21 | 64,009 | 592,543 | 588 |
+| `drift` | 2 | 34 | 0 | 0 | 21 | 64,120 | 592,616 | 587 |
+| `batches` | 2 | 34 | 0 | 0 | 21 | 64,211 | 592,371 | 587 |
+
+Most of them earn nothing here. But these worlds lack the faults that they were written for, so each was tried on its own ground too.
+
+## On their own ground
+
+| estimator | worlds | with it | without | verdict |
+| --- | --- | --- | --- | --- |
+| `paths` | `changing_paths` at 1.4 s, seeds 41 and 42: misordered with counters; with none | 0; 6 | 31; 23 | Kept. |
+| `cadence` | `late_feeds`, seed 1: dated over 5 s out, of 505,440 | 11,934 | 124,955 | Kept. |
+| `queues` | the same | 11,934 | 18,852 | Kept. |
+| the correction by zeros | 18 worlds of test_unequal_paths.py: `sent` | 51,164 | 44,120 | Kept. |
+| `spells` | the same: late verdicts | 3,149 | 4,122 | Replaced. |
+| `floors`, `introductions` | see below | | | Removed. |
+
+`spells` followed a changed path of a feed with no counter. `behind` already kept the least and the greatest lateness of such a feed, so a delay is now simply held between those. That gave 2,965 late verdicts, where none gave 3,801.
+
+Others stay without such a figure. `rate`, `drift` and `batches` changed nothing in `late_feeds` either, but they are for counters at a wrong rate and for feeds that flush seldom, which only the tests of intake and `queued_feeds` stage.
+`lag`, `dating` and the second look's `reordering` cannot be switched off. `misdating` was not tried: these worlds take no second looks, and test_misdated_backlogs.py stages the false incidents that it prevents.
+`leaps` went with the change to order by proof. Detection was counted only as the aircraft alerted above, and not by `detection.py` for each switch.
+
+## Floors are no longer told
+
+Ingest nodes told each other every feeder's floor, so that a feeder that moved while it was behind kept its lag. The zeros do that too, a second later. They now also date a backlog that a thawing node could not, which was unsafe while times decided identity.
+
+This is a trade, and not a free gain. With a later engine, each cell is with floors; without.
+
+| worlds | broken promises | `sent` | `after_seq` told | late | `clean` | alerted |
+| --- | --- | --- | --- | --- | --- | --- |
+| mixed faults, as above | 2; 2 | 609,272; 604,515 | 37,994; 37,147 | 59,257; 59,477 | 322,105; 322,005 | 609; 608 |
+| 8 in which a third move every 30 s, up to 24 s behind | 0; 0 | 267,167; 262,744 | 6,855; 5,942 | 10,622; 10,869 | 172,564; 172,671 | 96; 96 |
+| 4 in which they feed a frozen node | 0; 15 | 133,006; 133,006 | 2,065; 2,065 | 3,130; 3,115 | 101,594; 101,594 | 50; 50 |
+
+Those of the 15 that we read were a Radarcape's repeats. In a first burst its stamps pass for a counter that leapt by 40 s, so intake took the repeat for an echo. That is now cured in `intake/repeats.py`, for any new feed.
+
+For under 2% of the proofs during faults, we are rid of 100 lines, a message from every ingest node to every other, and a second owner of what a counter's zero is. A floor that was told before a step also dated a feed early for two minutes.
+The code is in b0d7a592.
+
+## The count
+
+These are lines by `wc -l`, with comments and blanks, of `intake/{lag,queues,rate,drift,floors,batches,cadence}`, `ingest/introductions`, `radios/{ties,couplings,zeros,delays,behind}`, `model/paths`,
+`sequencing/{dating,redating,leaps,proofs}`, `history/hindsight`, `second_look/{misdating,reordering}` and all of `sequencing/identity/`. At d751e578 that is 4,597, which leaves out the 45 of `spells`. It is now COUNT.
