@@ -194,3 +194,12 @@ def test_feeds_that_intake_knows_to_be_queued_give_no_first_level():
     crowd = Crowd().hears(20, 6, lag_s=6)
     assert not crowd.radios["zero"].any()
     assert crowd.hears(15).has(ZEROS)
+
+
+@pytest.mark.parametrize("moved_s", [[5], [300], [9e5], range(3, 9), [700] * FEEDS], ids=str)
+def test_zeros_from_before_a_restart_of_every_counter_put_nobody_behind(moved_s):
+    """Those of the first few feeds are inherited."""
+    crowd, restarted = Crowd().hears(5), ZEROS + np.resize(moved_s, FEEDS)
+    crowd.radios["zero"][len(moved_s) :] = 0
+    crowd.zeros = Zeros(crowd.radios)
+    assert crowd.hears(5, zeros=restarted).has(restarted) and not crowd.radios["queued"].any()

@@ -166,6 +166,10 @@ def _note(
             repeating[place] = seen + _REMEMBERED_S
         once, counter, coupled = seen > repeating[place], counters[copy.receiver], False
         message.seen = min(message.seen, seen)
+        inherited = radio.zero and not (counter.last.seen or radio.queued)
+        risen_s = seen - copy.lag_s - reading_s - radio.floor
+        if inherited and copy.connection == radio.connection and risen_s > NEAR_S:
+            upset(counter, seen)  # it stepped while no calibrator ran
         if copy.flags & CLOCKED and _leads(counter, copy, reading_s):
             for anchor in (message.first, message.latest):
                 if _bears_out(anchor, counter.last, aircraft, once, counters, radios, pairs):

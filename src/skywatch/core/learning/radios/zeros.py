@@ -32,7 +32,7 @@ from skywatch.core.learning.radios.couplings import DRIFT, NEAR_S, SAME_ZERO_S
 from skywatch.core.model.radios import is_set_aside
 
 _FRESH_RISE: Final = 0.02  # each second, by which a bound from recent arrivals forgets older ones
-_BELIES_S: Final = 60.0
+_BELIES_S, _MOST_HIDDEN_S = 60.0, 600.0
 _FEWEST_BOUNDS, _ONE_MORE_IN = 3, 32  # so that a few forgers cannot make a large group late
 _STANDS_S, _DOUBTED_S = 120.0, 3600.0
 _KEPT_S, _STEP_S = 300, 64
@@ -196,8 +196,7 @@ def _vote(counters: Array, zeros: Array, group: Array, now: float) -> float:
     belied = against >= min(_enough(len(group)), len(voters))
     for place, row in enumerate(voters):
         if (abs(votes[place] - level) > NEAR_S) != belied:
-            couplings.upset(counters[row], now)
-            zeros[row].former, zeros[row].zero = zeros[row].zero, 0.0
+            _void(counters[row], zeros[row], now)
     return math.nan if belied else level
 
 
@@ -223,11 +222,34 @@ def _may_be_prompt(counters: Array, zeros: Array, group: Array, now: float) -> b
 
 
 @jit
+def _is_outlived(
+    counters: Array, zeros: Array, radios: Array, group: Array, behind_s: float, now: float
+) -> bool:
+    """Void zeros that would put their group further behind than is credible. Few must show why."""
+    voters = [row for row in group if zeros[row].zero]
+    known_s = max([radios[row].queued + counters[row].last.lag_s for row in voters])
+    backed = len(voters) >= _enough(len(group))
+    if behind_s == math.inf or behind_s < known_s + (_MOST_HIDDEN_S if backed else LIVE_S):
+        return behind_s == math.inf and not backed
+    for row in voters:
+        _void(counters[row], zeros[row], now)
+    return True
+
+
+@inner
+def _void(counter: Record, zero: Record, now: float) -> None:
+    couplings.upset(counter, now)
+    zero.former, zero.zero = zero.zero, 0.0
+
+
+@jit
 def _date(
     counters: Array, zeros: Array, radios: Array, group: Array, voted: float, now: float
 ) -> None:
     arrived = _level(np.array([counters[row].bound - zeros[row].offset for row in group]))
     level, stood = min(voted, arrived), 0
+    if voted < arrived and _is_outlived(counters, zeros, radios, group, arrived - voted, now):
+        return
     if not (level >= voted - NEAR_S or _may_be_prompt(counters, zeros, group, now)):
         return
     for row in group:
