@@ -1,5 +1,7 @@
 # Which incidents are one attack
 
+These rules have since been [replaced](spells-and-events.md), and the benchmark of grouping incidents went with them.
+
 ## The problem
 
 An area event was any chain of open incidents heard within 200 km of one another. That held a jamming

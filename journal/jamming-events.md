@@ -1,5 +1,7 @@
 # When lost fixes are jamming
 
+This test has since been [widened to every kind of spell](spells-and-events.md).
+
 **Problem.** Aircraft lose their fix for their own reasons, and some never have one. An event must come within 10 s, and never by chance.
 
 **A count is not enough.** With one broken GPS in ten, a hub of 900 has 90 with no fix all day, while five on a coast are an attack. So the dispatcher also gets a census of aircraft that
