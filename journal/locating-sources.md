@@ -36,3 +36,23 @@ Adding takes the earliest and the latest, so a successor needs no state, and mer
 
 **The map of interference** counts passes through a cell, and not distinct aircraft, so that minutes add up to hours and days. It has a ledger of its own because the alert log is never trimmed.
 A worldwide day of 14 million passes took 4.1 s from storage in memory, and 0.25 s the next time.
+
+## Heights
+
+The fit above saw no heights, and its regions were about as wide as the area that was struck. But a low aircraft that is struck must be near the transmitter, and a low one that is spared says little.
+Heights would have multiplied the table of rings and sectors. So the grid gave way to a population of 500 transmitters of 16 numbers each, which is bred by sequential Monte Carlo, once all round and once beamed. It takes 0.3 to 1.2 s, on a thread.
+
+These were used to choose. The first three columns are `inland` and `coast` events of `benchmarks/interference.py`, whose physics the fit does not share. The others are 20 worlds each of `benchmarks/sources.py`.
+Each cell has the median error, the share inside the region, and its median radius, in km.
+
+| fit | all round, of 74 | on a coast, of 13 | beamed, of 16 | plain | hills | beam |
+| --- | --- | --- | --- | --- | --- | --- |
+| the grid | 58; 100%; 330 | 99; 100%; 332 | 136; 94%; 300 | 24; 100%; 245 | 32; 100%; 250 | 110; 100%; 234 |
+| heights, with one region over both kinds | 49; 89%; 91 | 70; 85%; 113 | 114; 88%; 172 | 32; 100%; 81 | 54; 100%; 143 | 74; 80%; 144 |
+| a region that holds for either kind; hills that vary with bearing; more of the near spared aircraft | 52; 96%; 125 | 69; 100%; 171 | 123; 88%; 264 | 17; 100%; 130 | 31; 100%; 170 | 77; 100%; 180 |
+| **one transmitter in ten sees low aircraft too** | 54; 96%; 136 | 68; 100%; 177 | 124; 94%; 254 | 17; 100%; 134 | 29; 100%; 172 | 85; 100%; 188 |
+
+**Wrong guess.** We took the horizon for certain. A sharp disc with no heights was then explained as a horizon, and put 159 km out in a radius of 81. Lifting the horizon without limit cured that, and widened the median region from 125 to 194 km.
+
+The aim was 30 km in a radius of 100 for an all-round source. It is met in the plain worlds for the error, and not in the simulator's, where receivers differ by 4 dB and many sources stand at the edge of coverage.
+The fit still sees one moment. Where each flight crossed the edge would take out its own receiver's weakness, and is the next thing to try.

@@ -47,6 +47,21 @@ def test_a_mark_covers_later_victims_and_lapses_when_the_source_resumes(effect):
     assert (event.renewal, event.renewed) == ("resumed", pytest.approx(sky.now, abs=8))
 
 
+@pytest.mark.parametrize(("on_s", "off_s"), [(30, 10), (10, 10), (5, 15)])
+def test_a_source_that_pulses_is_one_event_under_one_mark(on_s, off_s):
+    sky = Airspace(60, 400)
+    for _ in range(240 // (on_s + off_s)):
+        sky.discs.append(Disc(0, 110))
+        sky.run(on_s)
+        stopped = sky.now
+        sky.discs.clear()
+        sky.run(off_s)
+    sky.run(120)
+    (event,) = sky.described()
+    assert (event.ending, event.renewed) == ("recovered", None)
+    assert event.spoofed_until == pytest.approx(stopped, abs=5)
+
+
 def test_a_mark_lapses_when_the_source_is_turned_up():
     sky = Airspace(300, 600)
     sky.discs.append(disc := Disc(0, 80))

@@ -23,7 +23,7 @@ _PER_AFFECTED, _PER_SILENT = 1.5, 0.5  # needed for each victim that has not lef
 _NARROWEST_KM, _LEFT_KM = 25.0, 100.0  # the least radius; and how far beyond it a victim has left
 _AT_ONCE_S_PER_KM = 0.2  # of an area's radius: a fortieth of the time that it takes to cross
 _CROSSING_S = 600.0  # an aircraft that fell silent earlier would have left the area anyway
-_SILENCE_S = 60.0
+_LATELY_S, _SILENCE_S = 15.0, 60.0  # a short spell may be over before it has joined
 _REMEMBERED_S = 3600.0
 
 
@@ -32,7 +32,7 @@ class Reading(NamedTuple):
     share: float
     unharmed: float
     is_calm: bool
-    is_seen: bool  # it affects more than chance would
+    seen: float | None  # when it last affected aircraft, if lately more than chance would
     released: float | None  # when it stopped, if it has and the recoveries show that
 
 
@@ -43,7 +43,7 @@ class Crossings:
         """`credited` has the keys of the spells whose recoveries an earlier dispatcher counted."""
         self._counted: dict[int, float] = {}  # when each stranger was last in the area
         self._radius_km = 0.0
-        self._affected: dict[int, float] | None = None  # when each victim was last heard there
+        self._heard: dict[str, float] | None = None  # when each spell was last heard there
         self._recovered: list[float] = []  # the times of those in the sum
         self._credited = {*credited}
 
@@ -62,18 +62,21 @@ class Crossings:
         if news.unharmed < 1 and scene.is_counted and len(affected):
             struck = (length(scene.present[affected] - area.middle) <= area.radius_km).sum()
             share = round(float((struck + 1) / (struck + len(inside) + 2)), 2)
-        self._recovered = self._recovered if news.unharmed else []
-        unharmed = news.unharmed + self._recoveries(scene, there, area)
-        unharmed += (
-            _PER_STRANGER * max(share, _LEAST_SHARE) * self._strangers(scene, members, inside, area)
-        )
-        unharmed = max(unharmed - _PER_VICTIM * self._victims(scene, affected, area), 0.0)
+        lately = there[scene.goes_on[there] | (scene.last_seen[there] > scene.judged - _LATELY_S)]
+        cost = _PER_VICTIM * self._victims(scene, lately, area)
+        kept = max(news.unharmed - cost, 0.0)
+        self._recovered = self._recovered if kept else []
+        strangers = self._strangers(scene, members, inside, area)
+        unharmed = kept + self._recoveries(scene, there, area)
+        unharmed += _PER_STRANGER * max(share, _LEAST_SHARE) * strangers
         excess = max(len(affected) - _BY_CHANCE * len(inside), 0.0)
         needed = _PER_AFFECTED * excess + _PER_SILENT * _silent(scene, there)
         victims = news.summary.aircraft_count or FEWEST
-        is_calm = unharmed >= max(needed, min(FEWEST, 2 * victims / 3))
-        is_seen, released = excess > 0 and not is_calm, self._released() if is_calm else None
-        return Reading(affected, share, round(unharmed, 2), is_calm, is_seen, released)
+        is_calm = (kept if cost else unharmed) >= max(needed, min(FEWEST, 2 * victims / 3))
+        is_seen = not is_calm and len(scene.one_each(lately)) > _BY_CHANCE * len(inside)
+        seen = float(scene.last_seen[lately].max()) if is_seen else None
+        released = self._released() if is_calm else None
+        return Reading(affected, share, round(unharmed, 2), is_calm, seen, released)
 
     def _released(self) -> float | None:
         """Receivers recover soon after it stops, or late, or never. So the early ones date that."""
@@ -81,15 +84,15 @@ class Crossings:
             return None
         return float(times[times <= times[len(times) // 4] + BURST_S].max())
 
-    def _victims(self, scene: Scene, affected: Array, area: Area) -> int:
-        """Counts those that are newly struck inside it, or are heard again after a silence."""
-        is_inside = length(scene.struck[affected] - area.middle) <= area.radius_km + _NARROWEST_KM
-        is_old = scene.since[affected] < scene.judged - _SILENCE_S
-        rows = affected[is_inside & (scene.is_news[affected] | is_old)]
-        now = dict.fromkeys(scene.aircraft[rows].tolist(), scene.judged)
-        before = now if self._affected is None else self._affected
-        self._affected = {a: t for a, t in (before | now).items() if t > scene.judged - _SILENCE_S}
-        return len(now.keys() - before.keys())
+    def _victims(self, scene: Scene, rows: Array, area: Area) -> int:
+        """Counts those with a new spell inside it, or with one that is heard after a silence."""
+        is_inside = length(scene.struck[rows] - area.middle) <= area.radius_km + _NARROWEST_KM
+        is_old = scene.since[rows] < scene.judged - _SILENCE_S
+        spells = [scene.spells[row] for row in rows[is_inside & (scene.is_news[rows] | is_old)]]
+        now = {scene.spells[row].key: scene.judged for row in rows.tolist()}
+        before = now if self._heard is None else self._heard
+        self._heard = {key: t for key, t in (before | now).items() if t > scene.judged - _SILENCE_S}
+        return len({each.aircraft for each in spells if each.key not in before})
 
     def _recoveries(self, scene: Scene, there: Array, area: Area) -> int:
         """Counts the new ones that did not just fly out: they were no further out, or not alone."""

@@ -7,11 +7,12 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.formats.alerts import Extent
 from skywatch.live.delivery.crowds import BURST_S
-from skywatch.live.delivery.grouping import FEWEST, RIPE_S, SAME_STROKE_S, UNLIKE_ODDS, Area, Source
+from skywatch.live.delivery.grouping import FEWEST, SAME_STROKE_S, UNLIKE_ODDS, Area, Source
 from skywatch.live.delivery.scene import Scene
 
 Renewal: TypeAlias = Literal["grew", "moved", "resumed", "spoofs", "jams"]
 
+_PAUSE_S = 20.0  # a source that stops for less than this only pulses
 _FEWEST, _NARROWEST_KM = 5, 50.0  # a smaller event may double or move by chance
 
 
@@ -29,7 +30,7 @@ def renewal_by(scene: Scene, source: Source, joining: Array) -> Renewal | None:
     if len(spoofed) and np.median(scene.falsehoods.odds(spoofed, source.members)) < UNLIKE_ODDS:
         return "spoofs"
     is_plain = len(spoofed) or len(joining) >= FEWEST  # a lone loss may be the aircraft's own
-    was_calm = is_plain and news.calm and began > news.calm + 2 * RIPE_S
+    was_calm = is_plain and news.calm and began > news.calm + _PAUSE_S
     return "resumed" if was_calm else _new_stroke(scene, source.members, joining)
 
 
@@ -46,8 +47,10 @@ def _new_stroke(scene: Scene, members: Array, joining: Array) -> Renewal | None:
     """Returns what it means, if as many have been struck at once as were still affected."""
     rows, since = np.append(members, joining), scene.since[joining].max() - 2 * BURST_S
     earlier = scene.one_each(rows[scene.since[rows] < since][::-1])
-    left = int((scene.goes_on[earlier] | (scene.last_seen[earlier] >= since)).sum())
-    struck = scene.one_each(rows[(scene.since[rows] >= since) & scene.is_news[rows]])
+    is_left = scene.goes_on[earlier] | (scene.last_seen[earlier] >= since + 2 * BURST_S - _PAUSE_S)
+    is_new = ~np.isin(scene.aircraft[rows], scene.aircraft[earlier[is_left]])
+    struck = scene.one_each(rows[(scene.since[rows] >= since) & scene.is_news[rows] & is_new])
+    left = int(is_left.sum())
     if len(struck) < max(FEWEST + 1, left):
         return None
     if len(earlier) >= max(2 * left, 1):

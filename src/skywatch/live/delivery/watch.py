@@ -100,7 +100,8 @@ class Watch:
     def _due(self, scene: Scene, now: float) -> Array:
         """Spells in no event, most urgent first. Each has its turn less often as it grows old."""
         is_ripe = scene.is_spoofed | (now >= scene.since + RIPE_S) & scene.is_counted
-        rows = np.flatnonzero(scene.is_free & is_ripe & scene.is_open)
+        is_short = ~scene.is_spoofed & (now < scene.since + SAME_STROKE_S)  # and over before ripe
+        rows = np.flatnonzero(scene.is_free & is_ripe & (scene.is_open | is_short))
         keys = [scene.spells[row].key for row in rows.tolist()]
         self._tried = {key: self._tried.get(key, 0.0) for key in keys}
         waited_s = now - np.array([*self._tried.values()])
@@ -213,8 +214,8 @@ class Watch:
         reading, until = self._crossings[name].read(scene, source), summary.spoofed_until
         spells = [scene.spells[row] for row in members.tolist()]
         self.footprints.take(scene, name, reading.affected)
-        if reading.is_seen:
-            until = float(scene.last_seen[reading.affected].max(initial=until))
+        if reading.seen:
+            until = max(until, reading.seen)
         elif reading.released and (not news.calm or abs(reading.released - until) <= BURST_S):
             until = reading.released
         fresh = replace(
