@@ -1,6 +1,6 @@
 # A spoof that is under way at the start gets sound sites set aside
 
-Fixed where clocks or levels can tell, and open for sites that are few, or close together and without clocks. Found by an independent test of the [fix for one-sided traffic](spoof-unseats-sound-sites.md), which needs some honest flying first.
+**Open.** It is fixed where clocks or levels can tell, but not for sites that are few, or close together and without clocks. Found by an independent test of the [fix for one-sided traffic](spoof-unseats-sound-sites.md), which needs some honest flying first.
 
 **How it showed.** Sixteen sound receivers stand around 51 N, 1 E, and their traffic is to the west. Five of 40 aircraft claim to be 400 km further west from the start, and 27 more
 jump there within a minute. All 16 were set aside, and in three worlds 14, 13 and 11 of the 32 spoofs had an incident. On 4e097ac, which did not look for a

@@ -1,6 +1,6 @@
 # Forgers can unseat a neighbour's proven site
 
-Open where a spoof matches the forgery. Found by the [random attacks on the survey](../site-survey.md#a-misfit-is-no-move), in 3 of 79 worlds with forgers.
+**Open.** It needs a spoof that matches the forgery. Found by the [random attacks on the survey](../site-survey.md#a-misfit-is-no-move), in 3 of 79 worlds with forgers.
 
 In one, two of twelve receivers time every message as from 600 m away. One of them and an honest neighbour are both in trouble, so both are let loose, and the fit parts the difference between them. The honest site ends 714 m out.
 In the other two, a quarter or more of the receivers creep away while the aircraft over them are dragged the opposite way, and honest sites end up to 1.1 km out.
@@ -24,6 +24,9 @@ That left two sites in two worlds. In 60 worlds where antennas move, half with d
 
 **Cost.** Such a clock can put off the finding of a neighbour that has really moved.
 
-**What is left.** Those two worlds.
+**Strain.** In both worlds of 60 that still unseated a site, the fit strained another proven one, which it held in place, by 99 and 235 m. Where antennas really moved, in 40 worlds, that was at most 21 m.
+So no proof now ends while such a site is strained by over 60 m. That cures those two.
+
+**What is left.** On 100 fresh worlds, 6 unseated a site before, and 3 still do. The fit strains no other site in them.
 
 Tests: `test_two_forgers_do_not_unseat_a_site_that_rests_on_them` in tests/core/learning/clocks/test_sites.py, and the next, of which one case is expected to fail.

@@ -1,6 +1,6 @@
 # At a large network's start, clocks can believe a shared offset
 
-Open, but far smaller. Known from reading the code: twelve districts are surveyed a second, and the rest acquired clocks meanwhile.
+**Open.** It is now small, and within what the clocks state. Known from reading the code: twelve districts are surveyed a second, and the rest acquired clocks meanwhile.
 
 **Fix.** A district that has too few clocks acquires none until its first survey. With 108 districts, 95% of clocks come about 2 s later.
 
@@ -45,6 +45,16 @@ Clocks come as soon as before, and the honest worlds, some with sites 300 m out,
 
 The test's world then had three comparisons, of at most 533 m. A survey on little traffic finds too small an offset: 760 m for 900 in one that we read.
 
-**Why it was undone.** Eight aircraft that share an offset of 60 km from a cold start were no longer alerted, in test_shared_errors.py. That is worse than the bug. We did not find which of the three changes did it.
+**Why it was undone.** Eight aircraft that share an offset of 60 km from a cold start were no longer alerted, in test_shared_errors.py. That is worse than the bug. 
+**Done again.** Telling the sides had done it. Within a close group the offset always cancels, so no aircraft's side could be told. One that is seen to have the offset now keeps it, and only honesty must be told.
+A first clearing seeks an offset, as above. The lapse after 12 s stays.
 
-Tests: two in tests/core/learning/clocks/test_offsets.py. A third, that none is ever so far out, is expected to fail.
+| receivers; offset; share of aircraft | comparisons over 500 m out in 30 s: before; now | of those, beyond three sigmas |
+| --- | --- | --- |
+| 1,500; 900 m; all | 176; 5 | 19; 0 |
+| the same, on another seed | 68; 0 | 8; 0 |
+| 900; 1,200 m; 70% | 0; 0 | 0; 0 |
+
+A third seed had 4, within 1.5 sigmas. Three honest worlds had none, so what is left is still the offset's doing.
+
+Tests: three in tests/core/learning/clocks/test_offsets.py. Another, that none is ever so far out, is expected to fail.

@@ -1,0 +1,97 @@
+# Making each clock's stated doubt true
+
+## The problem
+
+Our own worlds gave 1 false incident in 8,420 hours. An independent simulator gave 6 in 3,070, and real timing gave a confirmed one.
+We guessed that clocks commonly understate their error, and that the engine's constants make up for it.
+
+So the simulator got [four hardships](../src/skywatch/testbed/simulator/hardships.py): slips, warming, echoes and poor sites, at rates that each world draws for itself.
+`benchmarks/unkind.py` runs five families of such worlds. It also times one message of each aircraft with no noise, every 5 s, and compares each pair of its hearers' clocks with what the two state.
+False incidents showed at once: 11 in six thin coasts, of about 100 hours each.
+
+## The guess was mostly wrong
+
+Ordinary doubts were already wide enough. Nine pairs in ten were within 0.7 to 0.9 sigmas, where a true sigma would give 1.6. What was beyond three sigmas had five separate causes.
+
+| cause | seen | cure |
+| --- | --- | --- |
+| A step since the clock was last vouched for | 1.4% of pairs on coasts, of 1.6% in all | None can exist for the 2 s that it takes to see one. A clock that slips often now coasts for less long. |
+| An echo | 9 of the first 13 false incidents had true clocks, and one receiver whose echo was setting in. In 3 more, a clock or site had taken an echo up. | [Bearings](#echoes) |
+| A coasting line that nobody checked | A clock was published 260 km out for five minutes, though it was well heard. Its new lines were never vouched for, so the old one stood. | A new line disproves an old one. |
+| A calibrator that is behind | Clocks were 800 m out, and stated about 130. | [Pace](#a-calibrator-that-is-behind) |
+| A dragged teacher at a cold start | Groups were 1.4 to 2.8 km apart, and stated about 100 m. | [Partly](#young-lines) |
+
+## Echoes
+
+No sigma can describe an echo. One of 400 m on the third of receivers that have any would blind them to every drag. And to allow every range 900 m would cost kind worlds their alerts too.
+But an echo belongs to a bearing, and stays there. So copies are counted by sector, and a clock is published with the sectors that are known to be direct. The engine allows for an echo only in the others.
+
+A sector is direct once it and both of its neighbours have agreed, since an edge may lie anywhere. Where under 0.5% of the tested sectors echo, every sector of a blameless receiver is.
+
+The table counts pairs in 10,000 whose error, with its echoes, is over 400 m and four sigmas. It replays the samples of tuning seeds into the calibrator alone.
+
+| worlds | all pairs | those that are both direct | the share that is |
+| --- | --- | --- | --- |
+| cheap clocks | 150 | 0.8 | 76% |
+| thin coasts | 232 | 1.2 | 62% |
+| the edges of an attack | 256 | 0.4 | 78% |
+| cold starts, their first three minutes | 123 | 0.1 | 32% |
+| with no hardship | 0 to 0.5 | 0 to 0.5 | 99% |
+
+Most of the remainder are counters that had just restarted, which the engine sees by itself. A known echo also no longer teaches its clock.
+The counts are not handed over, so a calibrator that takes over calls nothing direct for its first half minute or so. The survey of sites does not use them yet.
+
+## Slips
+
+A step may be of any size, so no growing sigma covers it. Each clock now states how often it is expected to slip: its own count, drawn towards the network's. It is withdrawn once the chance that it has is a tenth.
+At the usual 0.4 an hour that changes nothing. At 8 an hour it ends coasting after 45 s.
+
+## A calibrator that is behind
+
+The live calibrator studied the last 8 s that had waited, and dropped the rest. At twice its capacity it therefore published every 16 s, and its clocks were 18 s old at the median.
+A restless crystal was corrected too seldom to be found restless, and so stated the least wander. And since shares were set by the wall clock, each second that it dropped made it ask for more samples.
+
+We replayed 100 s of 4,000 receivers with 24 copies a message, and no hardship. The cost is the calibrator's seconds for each second of samples. A pair is harmful if it is over 400 m and four sigmas out, with no step to blame.
+
+| it studies | cost | pairs timed; to 300 m | median age | harmful, in a million |
+| --- | --- | --- | --- | --- |
+| everything | 0.3 | 99; 93% | 2 s | 0 |
+| the last 8 s, as before | 2 | 95; 80% | 18 s | 414 |
+| | 3.5 | 30; 0% | 63 s | 0 |
+| the last second | 2 | 99; 87% | 5 s | 0 |
+| | 3.5 | no clock, ever | | |
+| half or a quarter of the aircraft | 2 | 99; 85% | 5 s | 15, up to 60 km |
+| | 3.5 | 93; 63% | 8 s | 106, up to 60 km |
+| **every third second, after a round that overran** | 2 | 99; 86% | 5 s | 0 |
+| | 2.7 | 98; 82% | 6 s | 0 |
+| | 3.5 | 79; 60% | 11 s | 73 |
+| | 5 | 64; 37% | 20 s | 617 |
+
+The last second alone looked best, until its gaps passed for silences, which a young calibrator does not bridge. That is the [cold start that never ended](learning-cost.md#a-cold-start-that-never-ended) again.
+The last four rows also have shares that go by the time sampled. Raising a clock's wander by the length of its step, and not once a round, then took the last row from 617 to 352. A young clock now also states the wander of a restless one; we did not measure that by itself.
+
+What had doubled the calibrator's cost was the radios' zeros. At a fifth of `growth` they took 86 of its 233 ms a second, and clocks and sites 102.
+
+## Young lines
+
+`real_timing.py --cold 40 320` starts during a drag, in the five minutes of the real recording where few aircraft join north to south. d751e578 had a false incident in 10 of 300 such starts.
+Counting an aircraft as a teacher only if three quarters of its pegs agree (ebbbea99) left 4. Those were of two kinds.
+
+- The new lines' offsets were wrong from the first, and then *two* honest aircraft misfitted them alike.
+- Only two aircraft joined the groups. The link followed the dragged one, and the honest one seemed to drift.
+
+| seeds 2165 to 2275, which hold every failure | starts with a false incident | drags alerted, of 111 |
+| --- | --- | --- |
+| neither | 4 | 57 |
+| While another aircraft misfits a young line, a tie needs two aircraft (6b708470 has it). | 3 | 42 |
+| That, and a young line is doubted by twice what two aircraft misfit | 2 | 41 |
+| **The doubt alone** | 3 | 57 |
+
+On 300 fresh starts, with the engine's allowance for echoes, 3 had a false incident, all unconfirmed, and 49% of the drags were alerted.
+
+We first asked two aircraft for every tie. With the doubt, that left 1 of 300. But it alerted 44% of the drags in place of 61%, and a starved calibrator stated 300 m for 31% of its pairs, where 40 are required.
+One against one is a draw, and to be silent in it loses the dragged aircraft as often as it spares the honest one. The incident that results is unconfirmed, and [the bug stays open](bugs/dragged-teacher-convicts.md).
+
+Doubting a line by its teachers' mean misfit cured only one start of three, since that mean is made to ignore a few spoofed aircraft.
+
+Tests: test_bearings.py, test_misleading.py and test_start.py in tests/core/learning/clocks, and tests/live/scoring/test_calibrator.py.
