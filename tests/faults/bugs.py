@@ -100,10 +100,9 @@ BUGS = {
     "one message in 100 counts as overtaken": Bug(
         "most get a seq (speed)",
         "stalled-clients",
-        "core/engine/sequencing/ordering.py",
-        "    since = first_seen + precedence.TOGETHER_S\n",
-        "    if message.body % 101 == 0: return True\n"
-        "    since = first_seen + precedence.TOGETHER_S\n",
+        "core/engine/sequencing/triage.py",
+        "    if message.overtaken or precedence",
+        "    if message.body % 101 == 0 or message.overtaken or precedence",
     ),
     "one pair of seqs in 50 is swapped": Bug(
         "in message order (inferred)",
