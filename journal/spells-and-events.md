@@ -48,7 +48,24 @@ These are `inland` worlds of `benchmarks/interference.py` that were used for tun
 
 ## The result
 
-RESULT
+The `inland` worlds are seeds from 1000 on, which were not used for tuning, at 21df280b. The look-alikes were run again at cf1f19bc, which changed how pulsing sources end. d751e578 was judged on the first 100 and 20 of them.
+
+| | d751e578 | now | wanted |
+| --- | --- | --- | --- |
+| exactly one event, within 10 s | 42 of 163 | **250 of 280** | 95% |
+| an event within 10 s | 126 of 163 | 271 of 280 | |
+| pairs with clean traffic between that shared an event | 16 of 43 | 0 of 64 | none |
+| false events among look-alikes | 28 in 1,441 flight-hours | 0 in 5,110 | none in 5,000 |
+| beside sources, events of which most aircraft were not victims | 88 in 7,194 | **5 in 12,180** | |
+| ended, three minutes after the source stopped | 2 of 13 | 55 of 61 | |
+
+So 89% is short of the aim. Of the 30 misses, about two thirds are a second event: a neighbour's that took some of the victims, or a part that later merged. The rest are [small sources](bugs/small-source-under-way.md) whose event came late or never.
+Two of the 26 pairs in the tuning worlds [did share an event](bugs/faint-sources-share-event.md). One event of 150 ended while its source was on, and was not traced.
+
+In the older scenarios, on two seeds each, nine kinds of attack each gave one event with all their victims, or all but one. One world of 45 unrelated spoofs a minute gave one false event, of 13 incidents in 95. That is no better than before.
+In two worlds of 45 minutes, each long event lapsed its mark once as `grew`, though its source had not changed: its first size is taken before the slower victims have been struck.
+
+`benchmarks/event_storm.py` strikes 1,000 of 18,000 aircraft at once. Under a profiler the dispatcher's longest turn took 86 ms, and it used 8% of a core.
 
 ## Upgrading
 
