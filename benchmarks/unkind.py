@@ -110,7 +110,7 @@ FAMILIES = {
     "thin-coasts": Family(_thin_coasts, 45),
     "cheap-clocks": Family(_cheap_clocks, 35),
     "attack-edges": Family(_attack_edges, 50),
-    "cold-drags": Family(_cold_drags, 300),
+    "cold-drags": Family(_cold_drags, 370),
     "slow-calibrator": Family(_slow_calibrator, 30),
 }
 

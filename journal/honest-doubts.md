@@ -70,6 +70,9 @@ We replayed 100 s of 4,000 receivers with 24 copies a message, and no hardship. 
 The last second alone looked best, until its gaps passed for silences, which a young calibrator does not bridge. That is the [cold start that never ended](learning-cost.md#a-cold-start-that-never-ended) again.
 The last four rows also have shares that go by the time sampled. Raising a clock's wander by the length of its step, and not once a round, then took the last row from 617 to 352. A young clock now also states the wander of a restless one; we did not measure that by itself.
 
+With the engine, six fresh `slow-calibrator` worlds went from d751e578's 74% of spoofs alerted in 5 s to 88%, from 88% of honest messages clean to 96%, and from one false incident in 246 hours to none.
+Pairs beyond three sigmas fell from 6.0 to 1.2%. The engine had changed too.
+
 What had doubled the calibrator's cost was the radios' zeros. At a fifth of `growth` they took 86 of its 233 ms a second, and clocks and sites 102.
 
 ## Young lines
@@ -93,5 +96,12 @@ We first asked two aircraft for every tie. With the doubt, that left 1 of 300. B
 One against one is a draw, and to be silent in it loses the dragged aircraft as often as it spares the honest one. The incident that results is unconfirmed, and [the bug stays open](bugs/dragged-teacher-convicts.md).
 
 Doubting a line by its teachers' mean misfit cured only one start of three, since that mean is made to ignore a few spoofed aircraft.
+
+## Where it stands
+
+At e6e97c64's calibrator, seeds 3000 to 3005 had 3 false incidents in 737 hours of thin coasts, none in 806 of cheap clocks, 1 in 537 at the edges of an attack, and none in 66 of cold starts. All were unconfirmed.
+That is far too few hours to show 2 in 4,000, and the coasts were clearly over it. Two of theirs had true clocks and an echo that was published as possible. In the third, one of two hearers had slipped 3 s before.
+
+A slipped clock that only one aircraft accuses stays published until it lapses: one was 39 km out for 29 s. We left that, since a spoofed aircraft that is the only traffic accuses its hearers in just the same way.
 
 Tests: test_bearings.py, test_misleading.py and test_start.py in tests/core/learning/clocks, and tests/live/scoring/test_calibrator.py.
