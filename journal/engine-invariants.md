@@ -13,4 +13,4 @@ that revisions and `after_seq` name issued ones, and that `clean` and `suspect` 
 
 It cannot see a message that gets no verdict or two, nor a wrong order. Those need the truth, and so are for [the mixed-fault worlds](../tests/core/engine/mixtures.py).
 
-COST
+**The cost.** At a fifth of `peak`, the check and its reading of each `seq` beforehand took 29 of the engine's 884 ms, in one run. No tick of the mixed-fault worlds has broken a rule so far.

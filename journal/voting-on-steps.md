@@ -18,7 +18,7 @@ It was also the dearest part of the calibrator. See [the cost](#the-cost) below.
 - If enough counters that were seen to go back would keep their zeros, all the voters have stepped, and lose theirs.
 - A group with no zeros gets a level from its arrivals, unless all its members were last known to be slow.
 
-That replaced the blame by arrivals, the shared steps, the carried bounds, the splinters' backers and the test of inherited zeros.
+That replaced the blame by arrivals, the shared steps, the carried bounds, and the splinters' backers.
 
 ## How it was measured
 
@@ -45,6 +45,13 @@ With the whole engine, on seeds 8001 to 8200, the old zeros and the fourth row's
 That engine was an early form of the one that orders by proof, and had faults of its own.
 
 **The price.** If every feed is queued and most counters go back alike, nobody has a zero for five minutes, and times are only `arrived`. That is 2 or 3 worlds in 400.
+
+## A stale zero can win a vote
+
+A zero that never rises is only as good as the vote that gave it. A cluster test restarted every counter while no calibrator ran. One inherited zero was the median of a scattered vote, so all feeds seemed days behind, no clock was learned, and none of 126 spoofs was alerted.
+Our worlds had never changed every counter across a failover. Now a vote that puts its group further behind than its voters were known to be is void, unless several agree, and then by up to ten minutes. The test of inherited zeros is back too. The same scene alerts 113, as d751e578 did.
+
+Two more causes came from fresh seeds. In 10396, two slow feeds were coupled in their very first second, before they had been marked as behind. In 10191, a failover forgot that counters with no zero had been slow, which the model now keeps.
 
 ## What cannot be known
 
@@ -73,6 +80,20 @@ Lowering the zeros instead was not tried. A zero never rises again, so one loop 
 - **Any member that is not known to be slow grounds a group.** One quiet receiver that had never had a zero gave seed 7239 a level 4.9 s late.
 - **Forgetting a pair at its first disagreement**, while only pairs could couple. A receiver that heard only frozen aircraft could never be coupled again.
 
+## On fresh worlds
+
+`python -m benchmarks.mixed_faults 11001 11200`, with the engine that orders by proof, has 1,848,736 messages. No seed of it had been seen before.
+
+| short | second `seq` | spare | against both orders | wrong `after_seq` | false `sent` | before its counter's run | false alerts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | 0 | 4 | 1 | 1 | 6 | 0 | 0 |
+
+None of these was in the 81 worlds whose counters are all sound. Another 900 copies with no counter went 2 s with no verdict on their bytes.
+Seeds 10001 to 10600 had shown the last two causes above, and [one that is open](bugs/unseen-step-passes-for-proof.md). They also had 8 messages short and one false alert (10130), which are untraced.
+
+With no fault, 98.98% of the messages that a counter heard were `sent`, in 24 skies of 100 s from a cold start. Seven kinds of sky, of 120 s, gave 99.06 to 99.5%, but for one thin one with 98.2%.
+Nearly all the rest are from the first second, before any counter is coupled. A receiver that shares no aircraft with another counter never gets a zero.
+
 ## The cost
 
 The calibrator had doubled in cost at 50,000 receivers. We profiled seconds 25 to 50 of `growth` in one process at d751e578, once, on a busy machine. These are milliseconds for each second of traffic:
@@ -82,4 +103,5 @@ The calibrator had doubled in cost at 50,000 receivers. We profiled seconds 25 t
 | 760 | 340 | 309 | 205 | 88 | under 10 | about 85 |
 
 So the zeros were two fifths of it, and delays were not to blame. Every round went three times through a table of two million pairs, and looked up both counters of each.
-A round now joins only the pairs that its own copies bore out, and those that held the last round's groups together. COSTS
+A round now joins only the pairs that its own copies bore out, and those that held the last round's groups together. Replaying that run's samples into the zeros alone took 352 ms a second before, and 166 after, side by side on a busy machine. An earlier pair of runs gave 565 and 183.
+Most of what is left is reading the copies, which misses the cache in the table of messages.

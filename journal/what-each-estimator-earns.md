@@ -46,7 +46,7 @@ Others stay without such a figure. `rate`, `drift` and `batches` changed nothing
 
 ## Floors are no longer told
 
-Ingest nodes told each other every feeder's floor, so that a feeder that moved while it was behind kept its lag. The zeros do that too, a second later. They now also date a backlog that a thawing node could not, which was unsafe while times decided identity.
+Ingest nodes told each other every feeder's floor, so that a feeder that moved while it was behind kept its lag. The zeros do that too, a second later.
 
 This is a trade, and not a free gain. With a later engine, each cell is with floors; without.
 
@@ -54,14 +54,18 @@ This is a trade, and not a free gain. With a later engine, each cell is with flo
 | --- | --- | --- | --- | --- | --- | --- |
 | mixed faults, as above | 2; 2 | 609,272; 604,515 | 37,994; 37,147 | 59,257; 59,477 | 322,105; 322,005 | 609; 608 |
 | 8 in which a third move every 30 s, up to 24 s behind | 0; 0 | 267,167; 262,744 | 6,855; 5,942 | 10,622; 10,869 | 172,564; 172,671 | 96; 96 |
-| 4 in which they feed a frozen node | 0; 15 | 133,006; 133,006 | 2,065; 2,065 | 3,130; 3,115 | 101,594; 101,594 | 50; 50 |
+| 2 in which they feed a frozen node, with the earlier engine | 0; 8 | 66,468; 65,216 | 1,254; 3 | 1,873; 1,866 | 49,551; 49,523 | 26; 26 |
 
-Those of the 15 that we read were a Radarcape's repeats. In a first burst its stamps pass for a counter that leapt by 40 s, so intake took the repeat for an echo. That is now cured in `intake/repeats.py`, for any new feed.
+The 8 were verdicts short. Those that we read, in like worlds, were a Radarcape's repeats. In a first burst its stamps pass for a counter that leapt by 40 s, so intake took the repeat for an echo. That is now cured in `intake/repeats.py`, for any new feed.
 
-For under 2% of the proofs during faults, we are rid of 100 lines, a message from every ingest node to every other, and a second owner of what a counter's zero is. A floor that was told before a step also dated a feed early for two minutes.
+A feeder that connects to a node while that is frozen now leaves an undated backlog, which gets no `after_seq` and no second look. We tried dating such backlogs by their zeros, and the first two rows were measured with that.
+It restored every `after_seq`, but broke promises in worlds whose counters step during the freeze, and is undone.
+
+For that, and under 2% of the proofs during faults, we are rid of 100 lines, a message from every ingest node to every other, and a second owner of what a counter's zero is. A floor that was told before a step also dated a feed early for two minutes.
 The code is in b0d7a592.
 
 ## The count
 
 These are lines by `wc -l`, with comments and blanks, of `intake/{lag,queues,rate,drift,floors,batches,cadence}`, `ingest/introductions`, `radios/{ties,couplings,zeros,delays,behind}`, `model/paths`,
-`sequencing/{dating,redating,leaps,proofs}`, `history/hindsight`, `second_look/{misdating,reordering}` and all of `sequencing/identity/`. At d751e578 that is 4,597, which leaves out the 45 of `spells`. It is now COUNT.
+`sequencing/{dating,redating,leaps,proofs}`, `history/hindsight`, `second_look/{misdating,reordering}` and all of `sequencing/identity/`. At d751e578 that is 4,597, which leaves out the 45 of `spells`. A quarter less is 3,447. It was 3,534 when this entry was written, before a clean-up of `sequencing/`.
+The zeros got no shorter in the end: each rule that was removed made room for a guard that a proof needs.

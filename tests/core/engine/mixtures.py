@@ -238,16 +238,18 @@ create table heard as select c.*, f.server_time as unlagged
     from copies c join frame_rows f on f.id = c.id % {frames};
 -- Each verdict with the sending that suits its time best, if its bytes were sent more than once.
 -- `least_s` is the delay that all feeds have always had.
-create table dated as select d.*, least_s from (
-    select v.id, v.bytes, v.time, issued, time_basis, counted, seq is null as late,
-        arg_min(s.time, (time_basis = 'arrived' and s.time > v.time + 1, abs(s.time - v.time)))
-            as sent
-    from verdicts v join sent s using (bytes)
-    join (select bytes, max(clock) > 0 as counted from copies group by bytes) using (bytes)
-    where revision = 0 group by all
-) d asof join (
-    select seen, min(seen - sent) over (order by seen) as least_s from paired where seen > sent
-) l on d.issued >= l.seen;
+create table dated as
+    select v.id, v.bytes, v.time, issued, time_basis, counted, seq is null as late, least_s,
+        arg_min(s.time, (
+            s.time > v.time + 1 or (time_basis = 'sent' and s.time < v.time - least_s - 1),
+            abs(s.time - v.time)
+        )) as sent
+    from verdicts v asof join (
+        select seen, min(seen - sent) over (order by seen) as least_s from paired where seen > sent
+    ) l on v.issued >= l.seen
+    join sent s on s.bytes = v.bytes
+    join (select bytes, max(clock) > 0 as counted from copies group by bytes) c on c.bytes = v.bytes
+    where revision = 0 group by all;
 """
 AMBIGUOUS = """counterless and (
     bytes not in (select bytes from copies where clock > 0)

@@ -173,6 +173,8 @@ def test_the_level_outlives_every_counter_that_prompt_arrivals_dated():
 def test_a_queued_crowd_whose_counters_all_go_back_gets_no_zeros_from_its_arrivals():
     crowd = Crowd().hears(5).hears(10, 6).hears(20, 6, ZEROS + 4)
     assert not crowd.radios["zero"].any() and not crowd.radios["queued"].any()
+    crowd.zeros = Zeros(crowd.radios)
+    assert not crowd.hears(20, 6, ZEROS + 4).radios["zero"].any()
 
 
 def test_zeros_that_rise_to_a_delay_which_all_have_kept_for_minutes_are_doubted():

@@ -68,6 +68,9 @@ class Zeros:
     def add(self, radios: Array) -> None:
         zeros = np.zeros(len(radios), _ZERO)
         zeros["zero"] = radios["zero"] + FASTEST_S * (radios["zero"] != 0.0)
+        lost = (radios["zero"] == 0.0) & (radios["doubted_until"] > 0.0)
+        zeros["former"][lost] = np.inf
+        zeros["slow_at"][lost] = radios["doubted_until"][lost] - _KEPT_S
         self.counters = np.append(self.counters, couplings.new_counters(radios))
         self._zeros = np.append(self._zeros, zeros)
         if len(self._zeros) > 2 * self._couplings.receivers:
@@ -213,7 +216,8 @@ def _may_be_prompt(counters: Array, zeros: Array, group: Array, now: float) -> b
     sound = slow = new = 0
     for row in group:
         zero, suspected = zeros[row], now < zeros[row].slow_at + _KEPT_S
-        suspected |= counters[row].last.lag_s > LIVE_S
+        late_s = 0.0 if zero.former else counters[row].late.second_s
+        suspected |= max(counters[row].last.lag_s, late_s) > LIVE_S
         if zero.zero or (zero.former and not suspected):
             sound += 1
         else:
@@ -257,7 +261,9 @@ def _date(
         if not abs(arrived - level - zero.stood_s) < NEAR_S:
             zero.stood_s, zero.stood_since = arrived - level, now
         stood += now > zero.stood_since + _STANDS_S and zero.stood_s > NEAR_S
-    doubted_until = np.sort(np.array([radios[row].doubted_until for row in group]))[len(group) // 2]
+    doubted_until = np.sort(
+        np.array([radios[row].doubted_until * (zeros[row].zero != 0.0) for row in group])
+    )[len(group) // 2]
     if 2 * stood > len(group):
         level, doubted_until = arrived, now + _DOUBTED_S
     elif sum([counters[row].preceded > 2.0 for row in group]) >= _enough(len(group)):
@@ -291,8 +297,9 @@ def _publish(counters: Array, zeros: Array, radios: Array, now: float, paths: Ar
         counter, radio, copy = counters[row], radios[row], counters[row].proven
         if radio.behind_s:
             zero.slow_at = now
-        if not zero.zero:
+        if not zero.zero:  # the doubt tells the next calibrator that it was slow
             radio.zero = radio.zero_since = radio.zero_ends = radio.queued = 0
+            radio.doubted_until = (zero.slow_at + _KEPT_S) * bool(zero.former and zero.slow_at)
         if zero.dated:
             radio.zero, radio.zero_since = zero.zero - FASTEST_S, counter.upset_at
             radio.zero_ends = math.ceil((now + _KEPT_S) / _STEP_S) * _STEP_S
