@@ -291,6 +291,15 @@ def test_an_event_does_not_speak_for_another_spoof(sent, claim, own_fields):
     assert run.events()[-1] is None
 
 
+def test_neighbours_that_are_dragged_late_and_not_placed_are_not_sent_to_one_place():
+    run, unplaced = Run(), dict.fromkeys(["true_lat", "true_lon", "true_radius_km"])
+    run.at(0, *ring(12, "opened", at=lambda p: (p[0] + 0.01, p[1])))
+    late = (change(99 + n, "opened", (50, 6.2), at=(50 + n / 50, 5)) for n in range(4))
+    run.at(40, *(replace(each, largest_offset_km=0.9, **unplaced) for each in late))
+    run.at(50)
+    assert len(run.described()) == 1 and None not in run.events()
+
+
 def test_one_attack_in_four_manners_is_one_event():
     manners = [
         lambda _: AIRPORT,

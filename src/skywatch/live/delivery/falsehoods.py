@@ -24,6 +24,7 @@ _TIMES, _CREPT_KM = 4.0, 3.0  # and their sizes; a drag is noticed at any size u
 _USUAL_ODDS = (
     4.0  # a member is spoofed as others are, if it is this much more like them than chance
 )
+_EARSHOT_KM = 400.0
 _SAMPLE = 64
 _UNKNOWN = (None,) * 6
 
@@ -41,9 +42,12 @@ class Falsehoods:
         self._bearings = np.arctan2(*shifts(self._claims, truths).T)
         # A measured jump gives the offset sharply, however vague the place that it left.
         is_measured = abs(table[:, 5] - self._km) <= self._km / 16
+        # Hearers may be far from an honest aircraft, so a claim near them shows no offset.
+        is_unknown = np.isnan(doubt_km) & ~is_measured & (self._km < _EARSHOT_KM)
+        self.is_small = np.where(is_unknown, table[:, 5], self._km) < SMALL_KM
+        self._km[is_unknown] = np.nan
         doubt_km = np.where(is_measured, 0.0, np.where(np.isnan(doubt_km), 200.0, doubt_km))
         self._doubts = doubt_km / np.maximum(self._km, 1e-9)
-        self.is_small = self._km < SMALL_KM
 
     def chances(self, row: int) -> Array:
         """For each spell, the chance that an unrelated one would be as like this one."""
