@@ -2,12 +2,18 @@
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from skywatch.base import edition
-from skywatch.formats.steps import decode_step
+from skywatch.formats.alerts import Notice
+from skywatch.formats.reports import Account, Flight, Footprint
+from skywatch.formats.steps import Position, Step, decode_step, encode_step
 from skywatch.live.delivery import steps
 from skywatch.live.delivery.dispatching import Dispatching
+from skywatch.live.gateway.history import AlertTables
+from skywatch.storage.log import Entry
 from tests.live.delivery.airspace import Airspace, Disc
+from tests.live.delivery.outcomes import EAST, WEST
 from tests.storage.log.fake import simulate
 
 
@@ -66,3 +72,18 @@ def test_edition_3_saves_nothing_twice():
     saved = [decode_step(steps.encode(each, sky.state, 1)) for each in sky.steps]
     assert any(each.events for each in saved)
     assert not any(each.jams or any(account.flights for account in each.accounts) for each in saved)
+
+
+def test_a_merged_events_flights_go_to_its_heir_which_keeps_the_larger_footprint():
+    (event,), tables = Airspace(200, 500, discs=[Disc(0, 150)]).described(), AlertTables(":memory:")
+    accounts = [
+        Account(event.area_event, [Flight("00000a", 1, 2)], Footprint([WEST] * 3, [])),
+        Account("heir", [Flight("00000b", 1, 2)], Footprint([EAST] * 4, [])),
+    ]
+    notice = Notice(replace(event, merged_into="heir"), {})
+    step = Step(0, Position(0, []), [], {}, None, [notice], accounts=accounts)
+    tables.add([Entry(number=1, epoch=1, data=encode_step(step))])
+    tables.audit()
+    heir = tables.account("heir")
+    assert [each.aircraft for each in heir.flights] == ["00000a", "00000b"]
+    assert heir.footprint == accounts[1].footprint
