@@ -51,6 +51,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A verdict broke an invariant of the engine. The scorer's log names it.
+      - alert: SkywatchAreaEventsBug
+        expr: sum(increase(skywatch_area_event_failures_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Grouping failed, so an area event may be missing. The dispatcher's log says why.
       - alert: SkywatchUnreachable
         expr: absent(skywatch_ready)
         for: 20s

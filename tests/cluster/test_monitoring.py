@@ -127,6 +127,7 @@ SOUND = {
         ("VerdictsLate", 'gateway_lag_seconds{node="gateway-1"}', "1 1 30 90"),
         ("AlertsStalled", 'alerts_stalled{node="gateway-1"}', "0 0 1 1"),
         ("EngineBug", 'broken_ticks_total{node="scorer-0a"}', "0 0 1 1"),
+        ("AreaEventsBug", 'area_event_failures_total{node="dispatcher-a"}', "0 0 1 1"),
         ("Unmeasured", 'gateway_lag_seconds{node="gateway-1"}', "1 1 stale"),
         ("Unmeasured", 'scorer_lag_seconds{node="scorer-0a"}', "1 1 stale"),
         ("ReceiversLost", 'receivers{node="gateway-1",state="calibrated"}', "20 20 5 5"),
