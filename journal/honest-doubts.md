@@ -69,6 +69,7 @@ We replayed 100 s of 4,000 receivers with 24 copies a message, and no hardship. 
 
 The last second alone looked best, until its gaps passed for silences, which a young calibrator does not bridge. That is the [cold start that never ended](learning-cost.md#a-cold-start-that-never-ended) again.
 The last four rows also have shares that go by the time sampled. Raising a clock's wander by the length of its step, and not once a round, then took the last row from 617 to 352. A young clock now also states the wander of a restless one; we did not measure that by itself.
+It was raised from 8 to 10 m²/s³ when a starved calibrator's test had one pair of 180,000 at 4.01 sigmas. That test has little room either way: it states 300 m for 40.2% of its pairs, where 40 are required.
 
 With the engine, six fresh `slow-calibrator` worlds went from d751e578's 74% of spoofs alerted in 5 s to 88%, from 88% of honest messages clean to 96%, and from one false incident in 246 hours to none.
 Pairs beyond three sigmas fell from 6.0 to 1.2%. The engine had changed too.
