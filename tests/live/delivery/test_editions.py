@@ -87,3 +87,32 @@ def test_a_merged_events_flights_go_to_its_heir_which_keeps_the_larger_footprint
     heir = tables.account("heir")
     assert [each.aircraft for each in heir.flights] == ["00000a", "00000b"]
     assert heir.footprint == accounts[1].footprint
+
+
+@pytest.mark.parametrize(
+    "goes_back",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="rollback-leaves-spells")),
+    ],
+)
+def test_every_spell_ends_though_the_last_release_took_a_turn(monkeypatch, goes_back):
+    monkeypatch.setattr(edition, "in_force", 2)
+    monkeypatch.setattr(steps, "CHECKPOINT_STEPS", 1)
+    sky = Airspace(200, 500)
+    sky.discs.append(Disc(0, 100, "degraded"))
+    sky.run(30)
+    checkpoint = steps.encode(sky.steps[-1], sky.state, 1)
+
+    async def take_over(world):
+        log = await world.store("a").log("alerts")
+        writer = await log.take_over()
+        await writer.append(as_the_last_release_saves(checkpoint) if goes_back else checkpoint)
+        sky.dispatching = Dispatching((await steps.recover(log, writer.last))[0])
+        sky.rebuilt, _ = await steps.recover(log, writer.last)
+
+    simulate(take_over, 0)
+    sky.discs.clear()
+    sky.run(200)
+    endings = {each.key: each.ending for step in sky.steps for each in step.spells}
+    assert endings and all(endings.values())
