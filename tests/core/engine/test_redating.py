@@ -28,11 +28,14 @@ def test_a_slow_feeds_own_messages_get_their_true_times_once_it_has_shared_other
     assert not radios["queued"][:5].any()
 
 
-@pytest.mark.parametrize(("until_s", "late_s"), [(60, 0), (10, 20.2)])
-def test_a_zero_dates_its_feeds_copies_until_it_lapses(until_s, late_s):
-    stage = behind(Stage(), 0, 3, [5, 6])
-    stage.model.radios[["zero", "zero_ends", "queued"]] = T0 - 1000, T0 + until_s, 21
-    assert first(stage.run())[0]["time"] - T0 == pytest.approx(late_s, abs=0.05)
+@pytest.mark.parametrize(("until_s", "late_s", "basis"), [(60, 0, "sent"), (10, 20.2, "arrived")])
+def test_a_zero_dates_its_feeds_copies_until_it_lapses(until_s, late_s, basis):
+    """Their places after the crowd's messages are the second sign."""
+    stage = behind(Stage().fly(0, 5, by=range(3)), 5, 8, [5, 6])
+    stage.model.radios[["zero_ends", "queued"]][5:7] = T0 + until_s, 21
+    verdict = stage.run()[10]
+    assert verdict["time"] - T0 == pytest.approx(5 + late_s, abs=0.05)
+    assert verdict["time_basis"] == basis
 
 
 def flown_back(t):

@@ -12,7 +12,7 @@ from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.outcome import UNTOLD, Verdict
 from skywatch.core.engine.sequencing import proofs
 from skywatch.core.engine.sequencing.history import chains, hindsight
-from skywatch.core.engine.sequencing.records import Message, Role
+from skywatch.core.engine.sequencing.records import NONE, Message, Role
 
 
 @inner
@@ -23,7 +23,8 @@ def issue_late(
     claim, outvoted = message.claim, message.role == Role.CONTESTED.value
     within_s = hindsight.leeway_s(message, tick.feeds)
     gap = hindsight.find_gap(sky.pages, aircraft, message, work, within_s)
-    placed = aircraft.last_time + message.lead_s if message.lead_s > 0.0 else gap.placed
+    ahead = math.isnan(gap.placed) and gap.after in (NONE, len(gap.entries)) and message.lead_s > 0
+    placed = aircraft.last_time + message.lead_s if ahead else gap.placed
     sure = gap.on_path and aircraft.unproven_until < placed
     message.timed = proofs.bears_out(message, placed, sure)
     after_seq = hindsight.after_seq(gap, aircraft, message)

@@ -40,7 +40,7 @@ def take_in(message: Message, copy: Copy, feed: Feed, sent: float, measured: boo
     time, seen = feed.zero + copy.reading_s, copy.heard + copy.lag_s
     usable = (
         feed.zero != 0.0
-        and feed.zero_since <= seen
+        and feed.zero_since <= seen < feed.zero_ends
         and time < min(sent, message.first_seen) + SAME_S
     )
     if not usable or feed.doubted or copy.flags & HEARSAY or message.prompt_counters > 1:

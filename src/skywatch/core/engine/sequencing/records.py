@@ -43,6 +43,8 @@ GATHERING_S: Final = 0.5
 """For the other copies of a message that came late."""
 LONGEST_BATCH_S: Final = 0.6
 """For which a decoder holds frames before it sends them."""
+NEXT_SENDING_S: Final = 0.5
+"""A copy that is this far from a message's time is nearer to where a repeat would be."""
 UNKNOWN_AGE_S: Final = 5.0
 """The `spread_s` of a message from a backlog that no clock dates."""
 SURE_S: Final = 0.2
@@ -55,7 +57,7 @@ _MARKS: Final = 720
 
 
 class Role(IntEnum):
-    """What an open message is waiting for. `triage` explains the middle three."""
+    """What an open message is waiting for. `triage` explains the second, third and fourth."""
 
     UNSORTED = 0
     IN_LINE = 1

@@ -23,11 +23,8 @@ from skywatch.core.physics import FASTEST_M_S
 
 _LEAST_APART_S = 0.25  # of two messages, with room for the rounding of stored times
 _ROOM_S = 0.75  # between two messages, for another
-_LONG_GAP_S = 5.0  # enough to hide a return to a position
 _NEIGHBOURS = 8  # entries either side of the nearest one of the same parity
 _WIDTH_M, _SLIP_M, _OVERSHOOT_M = 200.0, 400.0, 15.0
-_WOBBLE_M = 100.0  # by which an honest position may step back
-_PACE = 0.2  # the share by which its speed may change
 _TURN_M_S2 = 5.0
 _STANDING_LASTS_S = 10.0
 _REACHABLE_S = 120.0
@@ -67,7 +64,7 @@ def find_gap(
     if message.spread_s < UNKNOWN_AGE_S:
         first = chains.read_numbered(pages, aircraft, time, work.cursor, work.entries)
         entries = work.entries[first:]
-        by_time = _by_time(entries, time, _LEAST_APART_S)
+        by_time = _by_time(entries, time)
         if 0 < by_time < len(entries):
             earlier, later = entries[by_time - 1], entries[by_time]
             share, length_m = _along(earlier, later, message.body)
@@ -88,13 +85,9 @@ def find_gap(
         placed = earlier.time + share * (later.time - earlier.time)
         arrived = min(message.first_seen, time + within_s)
         timely = earlier.time < arrived + _LEAST_APART_S and placed > time - within_s
-        if timely and _passes_once(entries, after, message):
+        if timely:
             return Gap(entries, after, min(placed, arrived), placed, True, after)
         by_time = NONE
-    if by_time != NONE:
-        # A clock that jumped, or a stall that passed for a pause, misdates all of one feed.
-        doubt_s = 3.0 * message.spread_s if message.corroborated and message.clocked else SETTLE_S
-        by_time = _by_time(entries, time, _LEAST_APART_S + doubt_s)
     return Gap(entries, by_time, time, placed, False, after)
 
 
@@ -104,7 +97,7 @@ def after_seq(gap: Gap, aircraft: Aircraft, message: Message) -> int:
     among messages whose order was shown. Outvoted ones may have taken seqs in the gap."""
     time, after = message.claim.time, NONE
     if message.timed and aircraft.unproven_until < time - _LEAST_APART_S:
-        after = _by_time(gap.entries, time, _LEAST_APART_S)
+        after = _by_time(gap.entries, time)
     agreed = abs(gap.placed - time) < _ROOM_S and gap.on_path
     steady = message.timed or (message.prompt and message.spread_s < SURE_S)
     if agreed and steady and aircraft.unordered_at < time:
@@ -170,11 +163,12 @@ def decode(gap: Gap, body: int) -> tuple[float, float]:
 
 
 @inner
-def _by_time(entries: Rows[Entry], time: float, margin_s: float) -> int:
+def _by_time(entries: Rows[Entry], time: float) -> int:
+    """The first entry after this time. NONE if one is too near to tell."""
     after = len(entries)
-    while after and entries[after - 1].time > time - margin_s:
+    while after and entries[after - 1].time > time - _LEAST_APART_S:
         after -= 1
-    return NONE if after < len(entries) and entries[after].time < time + margin_s else after
+    return NONE if after < len(entries) and entries[after].time < time + _LEAST_APART_S else after
 
 
 @inner
@@ -195,35 +189,6 @@ def _by_place(entries: Rows[Entry], body: int) -> tuple[int, float]:
                     return NONE, 0.0
                 found, found_share = after, share
     return found, found_share
-
-
-@inner
-def _passes_once(entries: Rows[Entry], after: int, message: Message) -> bool:
-    """Whether no other gap than this one can hold the message's position."""
-    earlier, later, body = entries[after - 1], entries[after], message.body
-    speed_m_s = _along(earlier, later, body)[1] / (later.time - earlier.time)
-    if _may_pass_again(entries[after:], body, speed_m_s, message.first_seen):
-        return False
-    return not _may_pass_again(entries[after - 1 :: -1], body, speed_m_s, entries[0].time)
-
-
-@inner
-def _may_pass_again(entries: Rows[Entry], body: int, speed_m_s: float, until: float) -> bool:
-    """Whether the claims that lead away from this position, in either direction of time, may
-    come to it once more: where they turn back or jump, or have time to turn while unheard."""
-    furthest_m, last_m, last_time = 0.0, math.inf, entries[0].time
-    for entry in entries:
-        away_m = distance_m(_point(entry, entry.key), _point(entry, body))
-        apart_s, nearest_m = abs(entry.time - last_time), min(away_m, last_m)
-        flown_m, falls_back = speed_m_s * apart_s, away_m + _WOBBLE_M < furthest_m
-        off_pace = apart_s and abs(away_m - last_m - flown_m) > _WIDTH_M + _PACE * flown_m
-        if (falls_back or off_pace) and nearest_m < _SLIP_M + FASTEST_M_S * apart_s:
-            return True
-        if apart_s > _LONG_GAP_S and away_m + last_m < 2.0 * _bend_m(0.5, apart_s):
-            return True
-        furthest_m, last_m, last_time = max(furthest_m, away_m), away_m, entry.time
-    unheard_s = abs(until - last_time)
-    return last_m + speed_m_s * unheard_s < 0.5 * _TURN_M_S2 * unheard_s * unheard_s
 
 
 @inner

@@ -20,9 +20,15 @@ from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import UNNAMED, Copy
 from skywatch.core.engine.sequencing import dating
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed, Sky, Tick
-from skywatch.core.engine.sequencing.identity import timings
 from skywatch.core.engine.sequencing.position import cpr, pairs
-from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, UNKNOWN_AGE_S, Aircraft, Message
+from skywatch.core.engine.sequencing.records import (
+    NEXT_SENDING_S,
+    NONE,
+    SETTLE_S,
+    UNKNOWN_AGE_S,
+    Aircraft,
+    Message,
+)
 from skywatch.core.intake.repeats import SAME_S
 
 _REPEATS, _MOVED_ON, _UNKNOWN = range(3)
@@ -57,11 +63,9 @@ def vet(aircraft: Aircraft, message: Message, sky: Sky, tick: Tick) -> None:
             doubtful = apart_s > min(SAME_S + jitter_s, _USUAL_REPEAT_S - jitter_s)
         else:
             learned = max(spread_s, anchor_spread_s) < UNKNOWN_SPREAD_S
-            usual_s = max(jitter_s, 1.5 * SAME_S) if learned else timings.NEXT_SENDING_S
+            usual_s = max(jitter_s, 1.5 * SAME_S) if learned else NEXT_SENDING_S
             doubtful = not undated and apart_s > usual_s
-        if doubtful:
-            counted_s = timings.counted_s(anchor, copy.receiver, copy.reading_s, tick.clocks)
-            copy.flags |= UNNAMED * (not abs(counted_s) < timings.FLIGHT_S)
+        copy.flags |= UNNAMED * doubtful
 
 
 @inner

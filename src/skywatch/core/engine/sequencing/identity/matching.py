@@ -16,7 +16,6 @@ from skywatch.core.engine.sequencing import pools, precedence, proofs, tags
 from skywatch.core.engine.sequencing.context import Sky, Tick, Work
 from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S, Arrival, is_zeroed
 from skywatch.core.engine.sequencing.history import chains
-from skywatch.core.engine.sequencing.history.pages import Entry
 from skywatch.core.engine.sequencing.identity import hearers, memos, registers, repeats
 from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
 from skywatch.core.engine.sequencing.proofs import APART_S
@@ -92,9 +91,12 @@ def _is_further_copy(aircraft: Aircraft, arrival: Arrival, tick: Tick, work: Wor
         code = hearers.recall(aircraft, key, hearers.source_of(reception, counter))
         if not hearers.is_same_reception(code, reception):
             until = repeats.sent_by(aircraft, entry)
-            if not code and _may_have_been_forgotten(aircraft, arrival, entry, tick):
-                hearers.add(aircraft, key, reception, counter ^ 1 << 31)  # as if it had heard that
-                return False
+            if not code and arrival.sent > entry.time + hearers.LEAST_KEPT_S:  # it may have had one
+                if is_zeroed(arrival, tick.feeds) and _is_prompt_after(arrival, until):
+                    repeats.note_recurrence(aircraft, entry.time, tick.now)
+                elif _follows_in_order(aircraft, reception, entry.time):
+                    code = counter ^ 1 << 31
+                    hearers.add(aircraft, key, reception, code)  # as if it had heard that sending
             if code or _may_be_of_another(aircraft, arrival, entry.time, -math.inf, until, tick):
                 return False
             hearers.add(aircraft, key, reception, counter)
@@ -116,24 +118,19 @@ def _may_be_of_another(
 
 
 @inner
-def _may_have_been_forgotten(
-    aircraft: Aircraft, arrival: Arrival, entry: Entry, tick: Tick
-) -> bool:
-    """Whether one counter alone puts it after this message by more than marks are sure to last.
+def _is_prompt_after(arrival: Arrival, time: float) -> bool:
+    return bool(arrival.sent > time + APART_S and arrival.reception.lag_s <= LONGEST_BATCH_S)
 
-    It may do so by its zero, or by following the last of messages whose order was all shown.
-    """
-    reception = arrival.reception
-    if arrival.sent < entry.time + hearers.LEAST_KEPT_S or not reception.flags & CLOCKED:
-        return False
+
+@inner
+def _follows_in_order(aircraft: Aircraft, reception: Record, since: float) -> bool:
+    """Whether its counter puts it after the last message, and all order since then was shown."""
     follows = False
     for last in aircraft.last_copies[: aircraft.last_count]:
         own = (last.receiver, last.connection) == (reception.receiver, reception.connection)
         counted_s = clock_seconds(reception.clock, reception.flags) - last.reading_s
         follows |= own and 0.0 < counted_s < hearers.LEAST_KEPT_S
-    ordered = aircraft.unordered_seen < entry.time < aircraft.last_time
-    later = arrival.sent > repeats.sent_by(aircraft, entry)
-    return (follows and ordered) or (later and is_zeroed(arrival, tick.feeds))
+    return follows and aircraft.unordered_seen < since < aircraft.last_time
 
 
 @inner

@@ -109,9 +109,9 @@ def count(register: Register, copy: Record, counter: int) -> int:
 
 
 @inner
-def catch_up(register: Register, copy: Record) -> None:
-    """This connection has brought the last sending, so its next copy will show another."""
-    put(register, _BROUGHT | hearers.source_of(copy, 0) << _NAME_BITS, get(register, SENDINGS))
+def catch_up(register: Register, copy: Record, sendings: int) -> None:
+    """This connection has brought the last of so many, so its next copy will show another."""
+    put(register, _BROUGHT | hearers.source_of(copy, 0) << _NAME_BITS, sendings)
 
 
 @inner

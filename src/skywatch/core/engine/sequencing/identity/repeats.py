@@ -9,8 +9,9 @@ Copies are gathered into messages by their times. But times can be wrong, so suc
 | a proven time | No sending that has a verdict can have been then. |
 | 2 s with no verdict | It may not be. But bytes that keep coming must not go silent. |
 
-The last is only for copies that no zeroed counter dates. Unless their own source has brought these
-bytes before, it gives a late verdict, so that a slow copy never takes a second `seq`.
+The last is only for copies that no zero dates. It gives a late verdict unless their own source has
+shown a repeat or the aircraft is frozen, so that a slow copy takes no second `seq`. So does a count
+that a second radio could have made. See journal/counting-and-proof.md.
 """
 
 from typing import Final
@@ -29,6 +30,7 @@ from skywatch.core.engine.sequencing.identity.registers import JUDGED, PROVEN, R
 from skywatch.core.engine.sequencing.proofs import APART_S
 from skywatch.core.engine.sequencing.records import (
     LONGEST_BATCH_S,
+    NEXT_SENDING_S,
     NONE,
     SETTLE_S,
     UNKNOWN_AGE_S,
@@ -44,7 +46,6 @@ SURPLUS: Final = -2
 OVERDUE_S: Final = 1.7
 """With the error of a time, this is under the 2 s that are promised."""
 
-_NEXT_SENDING_S: Final = 0.5
 _FROZEN: Final = TURN * (MOST_TURNS - 1)  # the flags of a last turn
 
 
@@ -87,34 +88,39 @@ def assign(register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, t
     reception, sent, spread_s = arrival
     if reception.flags & HEARSAY:
         return SURPLUS
-    known, seen = registers.get(register, registers.SENDINGS), reception.server_time
+    known = registers.get(register, registers.SENDINGS)
     shown = registers.take_in(register, aircraft, reception)
-    twin = not reception.clock and registers.came_by_another_path(register, reception, sent)
-    at_once = not reception.clock and registers.came_at_once(register, reception, seen)
+    twin = at_once = False
+    if not reception.clock:
+        twin = registers.came_by_another_path(register, reception, sent)
+        at_once = registers.came_at_once(register, reception, reception.server_time)
     if not shown or (twin and shown <= known):
         return SURPLUS
-    index, unshown = _nearest(aircraft, sky, arrival, tick.feeds)
-    overdue = shown <= known and _is_overdue(register, aircraft, arrival, tick.feeds)
-    if shown <= known and not overdue:
-        if index != NONE or spread_s >= UNKNOWN_AGE_S:
-            return SURPLUS if index == NONE else index
-        if not registers.is_clear(register, JUDGED, sent - 0.5 * SAME_S, sent + 0.5 * SAME_S):
-            return SURPLUS
-        return _open(aircraft, sky, reception, tick.now)
-    if index == NONE or (unshown == NONE and sky.messages[index].role != Role.UNSHOWN.value):
-        index = _open(aircraft, sky, reception, tick.now)
-    message = sky.messages[index]
-    if message.role != Role.UNSHOWN.value:  # so the sending that it shows is an earlier copy's
-        message = sky.messages[unshown]
+    index, earlier = _nearest(aircraft, sky, arrival, tick.feeds)
+    if shown > known:
+        late = at_once and not reception.flags & BACKLOG
+        if known and reception.flags < TURN:  # other bytes have come between
+            note_recurrence(aircraft, float(registers.get(register, registers.FIRST)), tick.now)
+    elif _is_overdue(register, aircraft, arrival, tick.feeds):
+        slow = reception.receiver < len(tick.feeds) and tick.feeds[reception.receiver].behind_s > 0
+        late = (shown < 2 or slow) and not (aircraft.hovering and known >= MOST_TURNS)
+        if not (late or reception.clock):
+            registers.catch_up(register, reception, known + 1)
+    elif index != NONE:
+        return index
+    else:
+        clear = registers.is_clear(register, JUDGED, sent - 0.5 * SAME_S, sent + 0.5 * SAME_S)
+        dated = spread_s < UNKNOWN_AGE_S
+        return _open(aircraft, sky, reception, tick.now) if clear and dated else SURPLUS
+    if index != NONE and sky.messages[index].role != Role.UNSHOWN.value and earlier != NONE:
+        message = sky.messages[earlier]  # the sending that it shows is its source's last copy's
         sent, spread_s = message.claim.time, message.spread_s
-    _show(register, message, sent, spread_s, max(seen, tick.now))
-    if shown > known > 0 and reception.flags < TURN:  # others have come between
-        _note_recurrence(aircraft, float(registers.get(register, registers.FIRST)), tick.now)
-    behind = reception.receiver < len(tick.feeds) and tick.feeds[reception.receiver].behind_s > 0.0
-    again = (shown > 1 and not behind) or (aircraft.hovering and known >= MOST_TURNS)
-    message.overtaken = (at_once and not reception.flags & BACKLOG) or (overdue and not again)
-    if overdue and again and not reception.clock:
-        registers.catch_up(register, reception)
+    else:
+        if index == NONE or sky.messages[index].role != Role.UNSHOWN.value:
+            index = _open(aircraft, sky, reception, tick.now)
+        message = sky.messages[index]
+    _show(register, message, sent, spread_s, max(reception.server_time, tick.now))
+    message.overtaken = late
     return index
 
 
@@ -155,7 +161,7 @@ def may_recur(aircraft: Aircraft, time: float) -> bool:
 
 
 @inner
-def _note_recurrence(aircraft: Aircraft, since: float, until: float) -> None:
+def note_recurrence(aircraft: Aircraft, since: float, until: float) -> None:
     joins = since <= aircraft.recurred_until + SETTLE_S
     aircraft.recurred_since = min(aircraft.recurred_since, since) if joins else since
     aircraft.recurred_until = until
@@ -183,7 +189,7 @@ def _is_overdue(
         or not _are_likely(register, aircraft)
     ):
         return False
-    ahead_s = OVERDUE_S if known <= 2 else _NEXT_SENDING_S  # a slow copy may have dated the last
+    ahead_s = OVERDUE_S if known <= 2 else NEXT_SENDING_S  # a slow copy may have dated the last
     return registers.is_clear(register, JUDGED, sent - OVERDUE_S, sent + ahead_s)
 
 
@@ -192,7 +198,7 @@ def _nearest(aircraft: Aircraft, sky: Sky, arrival: Arrival, feeds: Rows[Feed]) 
     """Of the open messages with its bytes: the nearest in time that it can join, and an unshown
     one that its receiver has joined. Either may be NONE."""
     reception, sent, spread_s = arrival
-    best, unshown, least_s, index = NONE, NONE, _NEXT_SENDING_S, aircraft.newest
+    best, unshown, least_s, index = NONE, NONE, NEXT_SENDING_S, aircraft.newest
     while index != NONE and least_s > 0.1:
         message = sky.messages[index]
         if message.body == np.int64(reception.body) and message.head == reception.head:
