@@ -19,3 +19,6 @@ test_no_veto.py had passed by 10 ms, and showed both when learned delays moved.
 Tests: tests/core/engine/test_mixed_faults.py, where what is open is an expected failure.
 
 **Tried.** Most of the rest are lone copies from feeds with no counter whose delay has just leapt by seconds. Making such a message late, if history has a gap at its place, did not help: 350 became 359 in 70 worlds, beside other changes.
+
+**With [counting and proof](../counting-and-proof.md),** a rough time outvotes nothing. A contested message on the crowd's path is late unless a prompt counter dates it, and it collides only with a proven time.
+Seeds 8001 to 8200 went from 338 outvoted honest messages to 207. Two worlds with no counters have 128 of those, and we did not trace them again. The verdict is `insufficient_coverage`, which the interface allows, so the benchmark counts it as a cost.

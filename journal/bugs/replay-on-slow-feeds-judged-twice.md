@@ -1,6 +1,6 @@
 # Beside replay attacks, slow feeds with no counters get messages judged twice
 
-Open. Found by an independent test in `score`: 68 messages were judged twice, where 63459941 had 1. Unjudged ones fell from 558 to 1, and in one world of eight receivers alerts fell from 4 to 2.
+**Open.** Found by an independent test in `score`: 68 messages were judged twice, where 63459941 had 1. Unjudged ones fell from 558 to 1, and in one world of eight receivers alerts fell from 4 to 2.
 
 **How it shows.** We drew 80 worlds of 8 to 30 receivers, most with no counters and most of them slow. From 55 s on, half the aircraft send their last 20 to 100 messages again and again. Of 339,721 messages:
 
@@ -22,3 +22,6 @@ The fourth cured 9, and left 704 more frames short of a verdict, nearly all wher
 Untried: counting laps by receiver, across its redials.
 
 Test: `test_beside_replays_slow_feeds_with_no_counters_get_nothing_judged_twice` in tests/core/engine/test_mixed_faults.py is expected to fail.
+
+**With [counting and proof](../counting-and-proof.md),** such a copy gets a late verdict and no second `seq`, and only a count begins a span. The spare late verdict is what the promise of one every 2 s asks for in the other world:
+`test_a_copy_that_is_one_lap_late_is_judged_as_the_lap_that_it_may_be` stages both. The expected failure still asks for none.

@@ -1,6 +1,6 @@
 # A slower second path puts messages against both orders
 
-Cured for receivers with counters, and open for those with none. Found by an [independent check](../fault-checks.md#an-independent-check-of-4215cf8f), in which a fifth of the receivers had a second connection that was 0.3 to 1.4 s slower than their first.
+**Open.** That is so only for receivers with no counter. Found by an [independent check](../fault-checks.md#an-independent-check-of-4215cf8f), in which a fifth of the receivers had a second connection that was 0.3 to 1.4 s slower than their first.
 Of 229,856 messages, 22 were numbered against both orders, and nine repeats had a third `seq`. All came while a first connection's node was cut off, frozen or down, and all had a hearer with a slower path.
 Just after one repair, an aircraft's messages were dated 0.7 s early, and one had a wrong `after_seq`. Another run had 14 spare verdicts, and two receptions of repeats were exported twice.
 
@@ -70,3 +70,6 @@ Tests: tests/core/engine/test_late_starts.py, where the open case is an expected
 **A slow fix.** That test's last pair had nearly one place, so place said nothing. But the second came 0.17 s after the first, which no transponder does. Such a message from a new path is now late.
 Going by the order in a shared stream was tried first, and failed: the numbered message held no copy from that stream.
 Fresh seeds 978 to 980 still have one against both orders at each of 0.7 and 1.4 s, in 93,986 messages. They are untraced, and one is now the expected failure.
+
+**With [counting and proof](../counting-and-proof.md),** nothing changes here: such a message keeps its order of arrival, and the copy that would belie it is in a stalled log.
+Asking every message from a new path to prove its order left this test's pair, and made a frozen aircraft on a jittery feed late for good.

@@ -1,6 +1,6 @@
 # With no counters, bytes that come back with others in between are short of a verdict
 
-Open, and cured in part. Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
+**Open.** Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
 
 Forty aircraft hover, and their fixes wobble by 6 m. Each of 14 receivers with no counter hears half of the messages. Of 9,159 messages, two runs were 8 and 7 verdicts short.
 None was when the fixes stood still, or when the receivers had counters. Frozen or hovering aircraft whose altitude flickers by one step were 12 short in a world of 32,580 messages.
@@ -26,3 +26,6 @@ Tests: tests/core/engine/test_recurrence.py, and test_returning.py for the slow 
 
 **Still open.** With no fault, 7 copies in a thinly heard world with no counters (seed 401) lack even the verdict every 2 s. They are untraced. That world is an expected failure in test_recurrence.py.
 [Counting every hearer](../remembering-hearers.md#counting-every-hearer) did not cure it.
+
+**With [counting and proof](../counting-and-proof.md),** the third fix is gone. Until some connection has brought a lap twice, a new hearer's repeat gets no verdict, since its slow copy would be the same.
+`test_with_no_counters_a_first_repeat_that_only_a_new_hearer_brings_gets_no_verdict` stages both worlds. We have not shown that every case in seed 401 is of that kind, so its test is still expected to fail.
