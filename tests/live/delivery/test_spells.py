@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from skywatch.core.engine.outcome import Verdict
 from skywatch.formats.spells import spell_table
+from skywatch.live.delivery.spells import Spells
 from tests.live.delivery.airspace import Airspace, Disc, degrees
 from tests.live.delivery.desk import Desk
 from tests.live.delivery.outcomes import (
@@ -100,3 +101,24 @@ def test_an_aircraft_that_gives_no_altitude_has_the_level_at_which_it_was_struck
 def test_one_feeders_word_makes_no_spell():
     listed(desk := Desk(), 4, corroborated=False)
     assert not desk.spells
+
+
+@pytest.mark.parametrize(("heard_until", "ending"), [(40, "recovered"), (20, "unheard")])
+@pytest.mark.parametrize("recalled_at", [45, 60])
+def test_a_handover_is_not_taken_for_a_silence(heard_until, ending, recalled_at):
+    (desk := Desk()).take(outcome(changes=[change(1, "opened", WEST, at=EAST)]))
+    saved = [each for step in desk.steps for each in step.spells][-1:]
+    successor, earlier = Spells(saved), Spells(saved)
+
+    def hear(spells, seconds, word):
+        for now in seconds:
+            row = verdict(1, WEST, began=BEGAN, time=BEGAN + now)
+            row["verdict"] = word
+            spells.take(outcome([row], issued=BEGAN + now), None)
+
+    hear(earlier, range(1, heard_until), Verdict.SUSPECT)
+    hear(successor, range(40, recalled_at), Verdict.CLEAN)
+    successor.recall(earlier)
+    hear(successor, range(recalled_at, 60), Verdict.CLEAN)
+    (each,) = successor.followed.values()
+    assert (each.spell.ending, each.spell.until) == (ending, BEGAN + heard_until - 1)

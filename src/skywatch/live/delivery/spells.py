@@ -55,7 +55,7 @@ class Followed:
     witnesses: float = 0.0  # of its suspect messages, on average
     acquittals: int = 0  # messages since the last of those, which about as many heard
     cleared: Place | None = None  # the first clean one
-    fell_silent: bool = False  # between that and the last suspect one
+    silent_until: float = 0.0  # the end of a silence between that and the last suspect one
     is_over: bool = False  # its aircraft has been found sound since
 
 
@@ -107,6 +107,9 @@ class Spells:
             if (own := self._newest.get(key)) and own.spell.key == each.spell.key:
                 ending, own.spell = own.spell.ending, each.spell.after(own.spell)
                 own.spell.ending, own.heard_at = ending, max(own.heard_at, each.heard_at)
+                if 0 < own.silent_until <= each.heard_at + QUIET_S:  # it was only the handover
+                    own.silent_until = each.silent_until
+                    own.spell.ending = _ending(own) if own.is_over else ending
 
     def of_incident(self, name: str) -> Followed | None:
         """Returns its newest spell."""
@@ -223,14 +226,15 @@ class Spells:
                 usual = each.witnesses or witnesses
                 each.witnesses = usual + (witnesses - usual) / _MESSAGES
             elif not (revision or is_late or each.is_over):
-                each.fell_silent |= not each.cleared and time > each.heard_at + QUIET_S
+                if not each.cleared and time > each.heard_at + QUIET_S:
+                    each.silent_until = time
                 each.heard_at = max(each.heard_at, time)
                 each.acquittals += witnesses >= max(_OF_WITNESSES * each.witnesses, 2)
                 if verdict == Verdict.CLEAN and not each.cleared:
                     each.cleared = _place(time, lat, lon, 0.0, math.nan)
                 if _has_recovered(each, time if verdict == Verdict.CLEAN else 0.0):
                     each.spell.ending, each.is_over = _ending(each), True
-                    if each.cleared and not each.fell_silent:
+                    if each.cleared and not each.silent_until:
                         each.spell.ended_at(each.cleared)
 
     def _suspected(self, each: Followed, time: float) -> Followed:
@@ -246,7 +250,7 @@ class Spells:
             each = self._begin(spell)
             each.alert = alert
         spell.last_seen, spell.ending, each.heard_at = time, None, max(each.heard_at, time)
-        each.acquittals, each.cleared, each.fell_silent = 0, None, False
+        each.acquittals, each.cleared, each.silent_until = 0, None, 0.0
         return each
 
     def _take_tracks(self, tracks: Array) -> None:
@@ -263,7 +267,7 @@ def is_shown(each: Followed) -> bool:
 
 
 def _ending(each: Followed) -> Literal["recovered", "unheard"]:
-    return "unheard" if each.fell_silent else "recovered"
+    return "unheard" if each.silent_until else "recovered"
 
 
 def _has_recovered(each: Followed, clean_at: float) -> bool:
