@@ -1,6 +1,6 @@
 # Worlds of mixed faults still break a promise now and then
 
-**Open.** Found by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table. None of these was traced.
+**Open.** Found by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table. Only the first and last kinds were looked into.
 
 | breach | of 5.6 million messages | seeds to start from |
 | --- | --- | --- |
@@ -11,6 +11,10 @@
 | repeated bytes with no counter, and no verdict for 2 s | 3,433 copies | 20132, 20012 |
 
 In the four cases of the last kind that we read, on other seeds, the bytes were a loop's and its hearers redialled. That fits [a loop that no connection has shown](wobbling-repeats-unjudged.md).
-A suspect for the first kind is a hearer that the ring of marks has forgotten, or a seventeenth prompt one.
+We traced three of the first kind, and had wrongly suspected the ring of marks. In each, a queued feed brought two sendings in one burst, while ingest did not yet take its counter for steady.
+`intake/repeats.py` then marked the second as an echo, though the raw counters differed by far more than an echo's do. The engine counts no echo. Untried: comparing raw counters there.
 
-Test: `test_a_hearer_of_two_laps_gets_two_verdicts_in_a_world_of_mixed_faults` in tests/core/engine/test_mixed_remains.py is expected to fail.
+An independent test of a cluster that lost a data centre found no loss, second `seq`, wrong order or wrong `after_seq` in 52,122 messages. Four frames of repeated bytes had one verdict more than sendings.
+The one that was traced was a late verdict for a slow copy with no counter. And 25 `arrived` times were up to 5.2 s after a copy that a cut-off node probably held.
+
+Test: `test_two_sendings_in_one_burst_of_a_new_connection_get_two_verdicts` in tests/core/engine/test_mixed_remains.py is expected to fail.

@@ -6,5 +6,5 @@ from tests.core.engine.mixtures import WRONG, draw, run
 
 
 @pytest.mark.xfail(reason="mixed-faults-remain", strict=True, raises=AssertionError)
-def test_a_hearer_of_two_laps_gets_two_verdicts_in_a_world_of_mixed_faults():
+def test_two_sendings_in_one_burst_of_a_new_connection_get_two_verdicts():
     assert not run(draw(20089)).sql(WRONG["short"]).fetchall()
