@@ -1,6 +1,6 @@
 # Some spoofs that few receivers can check get no alert
 
-Open. Found by a review of the [limits that the manual admits](../../docs/detection.md#limits): a drag-off that only one far receiver can see, a spoof among receivers with no other traffic,
+**Open.** Found by a review of the [limits that the manual admits](../../docs/detection.md#limits): a drag-off that only one far receiver can see, a spoof among receivers with no other traffic,
 and without clocks a small jump on a shared address, or one that two feeders contradict and only two hear.
 
 **Cause.** No one receiver may convict, and two senders may share an address. Each of these spoofs looks like an innocent case that those rules protect, so alerting it would cost false incidents.

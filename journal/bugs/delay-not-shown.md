@@ -1,6 +1,6 @@
 # No status covered what a feeder's kernel held after a cut
 
-Cured, but for two limits, in which `partial` is shown in both worlds. Known from [our own fault checks](../fault-checks.md). After a machine is cut from everyone for 20 s, feeders' kernels resend at
+**Limit.** Cured, but for two limits, in which `partial` is shown in both worlds. Known from [our own fault checks](../fault-checks.md). After a machine is cut from everyone for 20 s, feeders' kernels resend at
 doubling intervals, about 33 and 67 s after the cut began. Until then the ingest node is healthy and has nothing, so statuses said that all
 was on time: 87,212 deliveries at peak were late under them.
 

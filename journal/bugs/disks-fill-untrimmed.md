@@ -1,6 +1,6 @@
 # With one archiver left, nothing is trimmed
 
-Found by a review of the archive.
+**Open.** Found by a review of the archive.
 
 **How it showed.** The logs grow until a disk is full, and intake then stops. The alert log, the registry, the
 catalogue and the gateways' index are never trimmed.

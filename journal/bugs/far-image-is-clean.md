@@ -1,6 +1,6 @@
 # A mirror image 200 km out was clean
 
-The false cleans are cured. Open: too few honest messages are clean in the world that showed them. On the fingerprint, at most 1 in a million messages 200 km out may be `clean`. In `benchmarks/fingerprint_odds.py --seeds 2000 2007`, 45 of 181,532 were.
+**Open.** The false cleans are cured. Open: too few honest messages are clean in the world that showed them. On the fingerprint, at most 1 in a million messages 200 km out may be `clean`. In `benchmarks/fingerprint_odds.py --seeds 2000 2007`, 45 of 181,532 were.
 
 All 45 followed from one tally of one aircraft. Twenty receivers stood in a strip, every link had a lasting loss of 4 dB, and the network was 91 s old. It had not yet measured how
 much of an error lasts, and assumed a half. The losses happened to favour the claim, which beat its true place by 6.8 nats, where the bar was 4.5.

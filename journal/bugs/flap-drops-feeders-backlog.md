@@ -1,6 +1,6 @@
 # A link that was cut twice lost what its feeders had sent
 
-The node no longer causes it. **A limit:** a busy feeder's own buffer can overflow after a cut. Found by an independent test of [the farewell that waits for the path](sent-on-feeder-loses.md), which caused it. It was never released. A machine was unplugged for 18 s, plugged in for 3 s,
+**Limit.** The node no longer causes it. **A limit:** a busy feeder's own buffer can overflow after a cut. Found by an independent test of [the farewell that waits for the path](sent-on-feeder-loses.md), which caused it. It was never released. A machine was unplugged for 18 s, plugged in for 3 s,
 and unplugged for 41 s more. 516 of 3,521 receptions were lost, and none before that change.
 
 Between the cuts the node sent its feeders away, and they hung up. Their kernels' next two resends fell in the second cut, and Linux gives up on a closed connection after about 100 s.

@@ -1,6 +1,6 @@
 # Without counters, a spoof that flickers was seldom alerted
 
-Open on feeds that come in batches. Found by the [second look's benchmark](../second-look.md). In eight worlds of ours, 80 of 240 spoofs of 1 s in 4 were alerted: they were of 5, 20 and 200 km. With clocks all were.
+**Open** on feeds that come in batches. Found by the [second look's benchmark](../second-look.md). In eight worlds of ours, 80 of 240 spoofs of 1 s in 4 were alerted: they were of 5, 20 and 200 km. With clocks all were.
 
 **Cause.** With no counter a new track needed four paced messages, lest it be an undated backlog, and a flicker has two.
 

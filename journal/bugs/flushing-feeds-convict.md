@@ -1,6 +1,6 @@
 # Feeds with no counters that are all written every 2 s convict honest aircraft
 
-The false incidents are cured. Open for the spoofs that are missed where batches hold over 1,000 frames, or come over 4 s apart. Found by an independent test of detection. The incidents are the fingerprint's, and unconfirmed.
+**Open.** The false incidents are cured. Open for the spoofs that are missed where batches hold over 1,000 frames, or come over 4 s apart. Found by an independent test of detection. The incidents are the fingerprint's, and unconfirmed.
 
 **How it showed.** Twenty sound receivers each flushed at their own phase, from no model. Of 30 honest aircraft, 11 and 5 had an incident in two worlds, the first after 11 s. 2335af33 gives 12 and 6.
 At 4 s there were 9 and 4, where 63459941 gives 5 and 2.

@@ -1,6 +1,6 @@
 # With one storage node down, another that restarts waits for an administrator
 
-Found by a review of the gate.
+**Open.** Found by a review of the gate.
 
 **How it showed.** There is no majority, and so no verdict, until the first returns or somebody gives
 `--trust-disk`.

@@ -1,6 +1,6 @@
 # Large clusters record both connections' copies
 
-Open. It costs bytes and cores, and no answer.
+**Open.** It costs bytes and cores, and no answer.
 
 **Cause.** A receipt comes once the first node's entry has ended and is committed. With over 16 pairs of ingest node and shard, entries end every 0.4 s, and with over 200 every 0.6 s. A second copy may wait only 0.8 s, since
 [a longer wait lost receptions](waiting-copy-lost.md). So many copies, or all, are in an entry before their receipt comes. Backlogs are still dropped.

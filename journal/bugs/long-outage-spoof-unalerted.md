@@ -1,6 +1,6 @@
 # A spoof that waited out a long outage was recorded, and never alerted
 
-Open for outages of over a day. Found by an independent test of losses. The lines of 24 feeders were down for 11 minutes, and none of 8 gross spoofs in their spools was alerted.
+**Open** for outages of over a day. Found by an independent test of losses. The lines of 24 feeders were down for 11 minutes, and none of 8 gross spoofs in their spools was alerted.
 
 **Cause.** A look was owed only for the ten minutes of history that the engine keeps, though it reads the record and needs none of that.
 It also lapsed after ten minutes, and its findings were dropped once their aircraft had lost its slot.

@@ -1,6 +1,6 @@
 # One failure at peak can hold verdicts past the promised times
 
-Open. Found by the fault rig: 6 to 7 s after a cut, a freeze or a loss of power, far longer on a slow link, and 8 s in a reshard.
+**Open.** Found by the fault rig: 6 to 7 s after a cut, a freeze or a loss of power, far longer on a slow link, and 8 s in a reshard.
 
 One cause, [dear second copies](never-catches-up.md), is treated. Two more are [traced and cured](../losing-a-data-centre.md#all-eighteen-at-peak): a scorer that had once been deposed
 waited 3 s for the dead log at its next takeover, and a late shard went on waiting for one. The first needs no distance, and fits the 6 to 7 s above, which came in chains of faults.

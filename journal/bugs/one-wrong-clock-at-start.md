@@ -1,6 +1,6 @@
 # One slow clock became cluster time
 
-Cured, but for a limit: clocks that are all wrong alike. Found by an independent test of storage faults.
+**Limit.** Cured, but for a limit: clocks that are all wrong alike. Found by an independent test of storage faults.
 
 **How it showed.** With one clock an hour slow and the third machine 45 s late, nothing was recorded, and the
 alarms named the good clocks.

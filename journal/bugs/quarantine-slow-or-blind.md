@@ -1,6 +1,6 @@
 # Some sick receivers are quarantined late, or never
 
-The three blind spots are treated. Open: 7% of clock jumps, 15% of restarts and 36% of gain steps still take over 2 s. That is not all a limit, since publishing sooner did shorten it. Found by the `sick` benchmark: 88% of clock jumps and 55% of gain steps were quarantined within 2 s, and three kinds of fault never. Before is 2335af33.
+**Open.** The three blind spots are treated. Open: 7% of clock jumps, 15% of restarts and 36% of gain steps still take over 2 s. That is not all a limit, since publishing sooner did shorten it. Found by the `sick` benchmark: 88% of clock jumps and 55% of gain steps were quarantined within 2 s, and three kinds of fault never. Before is 2335af33.
 
 ## Slow feeds
 

@@ -1,6 +1,6 @@
 # Dialling again gave fresh flood allowances
 
-Found by an independent test of feeders. One UUID opened 60 connections at once, with 4,000 made-up addresses on each. All
+**Open.** Found by an independent test of feeders. One UUID opened 60 connections at once, with 4,000 made-up addresses on each. All
 240,000 were judged, and a scorer grew by 2,075 MiB. A closed connection gave its feed back only at the end of a sweep, so each
 one within that sweep got a new feed with full savings.
 

@@ -1,6 +1,6 @@
 # Refilling an empty disk is slow, and can hold verdicts
 
-Found by the project's own benchmarks.
+**Open.** Found by the project's own benchmarks.
 
 **How it showed.** `status` fails until the archive is copied, which is 7 to 10 hours for a month of peak.
 Copying replicas held verdicts for 5 to 15 s on slow links.

@@ -1,6 +1,6 @@
 # A second look that waits for a day is never taken
 
-Open. Found by a review of the limits that the manual admitted. After a stall of most of a very large network, one process cannot take all the looks in time, and a spoof in that backlog gets no alert.
+**Open.** Found by a review of the limits that the manual admitted. After a stall of most of a very large network, one process cannot take all the looks in time, and a spoof in that backlog gets no alert.
 
 **Tried.** The wait went from ten minutes to thirty with [long outages](long-outage-spoof-unalerted.md), and [looks got three times cheaper](../second-look.md#in-a-large-network).
 

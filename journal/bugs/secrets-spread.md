@@ -1,6 +1,6 @@
 # Secrets lie in more places than they need to
 
-Found by a review of security.
+**Open.** Found by a review of security.
 
 **How it showed.** Plain Beast carries UUIDs in clear. Every machine's folder has the authority's key and the
 storage password. Backups hold positions and webhook secrets. The default storage server is a third party's

@@ -1,6 +1,6 @@
 # With each copy delayed separately, too many messages are late
 
-Open. Found by simulation. With up to 1.2 s added to each copy, 0.19% are late with clocks and 0.45% with none, against a promise of 0.1%.
+**Open.** Found by simulation. With up to 1.2 s added to each copy, 0.19% are late with clocks and 0.45% with none, against a promise of 0.1%.
 
 The hold after a gap was blamed, but doubling it changed 65 late verdicts to 63, and 150 to 155, and raised the median wait with no clocks from
 1.3 to 2.1 s. In a sample, both messages were mostly waiting together, and nothing proved their order: the track was young, the address shared, or

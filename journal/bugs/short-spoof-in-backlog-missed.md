@@ -1,6 +1,6 @@
 # A spoof of under 80 km that only backlogs show could be missed
 
-Open where no feed has a counter. Cured where they do, by a [second look](../second-look.md). Seen once by an independent test of the core under faults. A machine was paused for 40 s, with all the plain feeders on its node, and spoofs of 7 and 42 km had no incident.
+**Open** where no feed has a counter. Cured where they do, by a [second look](../second-look.md). Seen once by an independent test of the core under faults. A machine was paused for 40 s, with all the plain feeders on its node, and spoofs of 7 and 42 km had no incident.
 
 - **Promise:** every well-heard gross spoof has an incident.
 - **Trigger:** the spoof begins and ends while its hearers' one connection is stalled. The clocks have moved on by the time that it is judged.

@@ -1,6 +1,6 @@
 # `export` doubled or dropped receptions of a sparse feed with no counter
 
-Cured, but for two limits: a repeat and a copy can log the same rows, and then both are kept or listed. Doubling on a connection that has only just opened is a tested limit.
+**Limit.** Cured, but for two limits: a repeat and a copy can log the same rows, and then both are kept or listed. Doubling on a connection that has only just opened is a tested limit.
 The tests of [stamps](../stream-stamps.md) had been given sixteen other aircraft, and a review ran them again without: 1 reception gave 2 rows, 5 gave 10, and 41 gave 40.
 
 **Cause.** Export knew a connection's life only from its rows. With few rows, a slower connection looks just like a redial.

@@ -1,6 +1,6 @@
 # Some well-heard spoofs are alerted late, or never
 
-Open without clocks, and where hearers are too few. An error that the type code declares is a limit: poor navigation gives the same bytes. Known from the project's own simulations, and from independent ones.
+**Open** without clocks, and where hearers are too few. An error that the type code declares is a limit: poor navigation gives the same bytes. Known from the project's own simulations, and from independent ones.
 
 We measured it again in the independent simulator, for aircraft with four hearers. With clocks, 125 of 127 drags and 124
 of 124 freezes were alerted in 30 s, as most traffic was spoofed and four receivers dropped out. Without clocks, 80 of

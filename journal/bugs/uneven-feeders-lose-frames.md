@@ -1,6 +1,6 @@
 # With uneven feeders, a few receptions went unrecorded as data centres failed
 
-A limit of plain Beast: every loss that has been traced was inside the feeder, or in a crashed node's last second. The first records are gone. Of [eight clusters at peak](../failing-over-far-apart.md#the-second-eighteen), five ran with `--uneven`. The other three lost nothing that was written, but one had a case of the second row.
+**Limit.** A limit of plain Beast: every loss that has been traced was inside the feeder, or in a crashed node's last second. The first records are gone. Of [eight clusters at peak](../failing-over-far-apart.md#the-second-eighteen), five ran with `--uneven`. The other three lost nothing that was written, but one had a case of the second row.
 
 | what | when |
 | --- | --- |
