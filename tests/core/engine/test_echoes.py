@@ -47,11 +47,12 @@ def test_an_echo_opens_none_against_a_clock_that_learned_from_another():
     assert not stage.incidents
 
 
-def test_nor_do_echoes_at_two_of_four_receivers():
+@pytest.mark.parametrize("hearers", [4, 5])
+def test_nor_do_echoes_at_two_receivers(hearers):
     stage, rng = Stage(), np.random.default_rng(0)
     for head in range(HEAD, HEAD + 150):
         path, late_m = passing_by(*rng.uniform(-200, 200, 2)), rng.uniform(500, 900, 2)
-        with_echoes(stage, lambda _, m=late_m: m, rng.permutation(8)[:4], path, 8, head)
+        with_echoes(stage, lambda _, m=late_m: m, rng.permutation(8)[:hearers], path, 8, head)
     stage.run()
     assert not stage.incidents
 

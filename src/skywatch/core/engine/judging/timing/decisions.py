@@ -9,7 +9,8 @@
 |                          | the gap is vast and did not begin suddenly |
 | one receiver's fault     | it holds without any one. Or at most three hear it, none backs the |
 |                          | claim, and the gap is more than echoes and a wrong site explain |
-| echoes at two receivers  | the gap is wider than an echo, or five agree on another place |
+| echoes at two receivers  | the gap is wider than an echo. Or five agree on another place, and |
+|                          | three would have to be wrong |
 | a seam between clocks    | it grew, is gross, or is very clear; or the sites are proven |
 | a minority's fault       | no more receivers back the claim than contradict it |
 
@@ -40,6 +41,7 @@ class Case(NamedTuple):
 
     gap_m: float  # the widest by which its ranges have lately differed
     is_beyond_echo: bool  # that gap is more than one echo explains
+    accusers: int  # the fewest ranges that must be wrong if the claim is right; 0 once unfeigned
     is_wide: bool  # it is more than two explain, in message after message
     is_vouched: bool  # clocks that were vouched for since it began contradict the claim
     is_beyond_sites: bool  # and by more than two echoes and a wrong site explain
@@ -123,7 +125,8 @@ def _convicts(case: Case, grounds: int, shared: bool) -> bool:
     gross = case.gap_m > GROSS_M
     contested = case.backers > 0 and (case.is_sudden or (gross and not placed))
     lasted = case.has_lasted_long if shared or contested else case.has_lasted
-    may_be_echoes = not (case.is_beyond_echo or case.is_located)
+    takes_three = case.accusers > 2 or case.is_unfeigned
+    may_be_echoes = not (case.is_beyond_echo or (case.is_located and takes_three))
     if not lasted or case.is_astray or case.gap_m < _LEAST_GAP_M or may_be_echoes:
         return False
     if case.without_any < 1.0:

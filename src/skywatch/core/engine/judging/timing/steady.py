@@ -184,6 +184,7 @@ def _case_of(
     return Case(
         gap_m=float(run.peak_m),
         is_beyond_echo=gap.is_beyond_echo,
+        accusers=accusers,
         is_wide=misfit.is_wide(run),
         is_vouched=is_vouched,
         is_beyond_sites=vouched_wide_m > site_m,
