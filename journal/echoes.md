@@ -57,3 +57,11 @@ Letting four ranges that meet do without vouching gained nothing, and was not ta
 
 `steady.weigh` used to change ranges, update the track and convict in one function. Now `errors.py` has what an honest range can be out by, `steady.py` fills a `Case` and a `Drift`, and `decisions.py` is the table.
 That made the echo a change of four lines in the table. It is only a start: the window's own bars, the height and the jump still decide where they measure, and only the two bars of growth are stated as odds.
+
+## Fresh worlds
+
+Fresh seeds had no false incident in 485 hours of `attack-edges` or 615 of `cheap-clocks`. But `thin-coasts` had about 5 in 846 hours, and 6 in the 240 hours of seeds 3002 and 3003.
+Most were a clock that had just slipped, or had a new line, with only one or two others to compare. Those clocks were known to slip 4 to 19 times an hour, where kind ones slip less than once.
+
+So a clock that slips over twice an hour convicts on no gap that needs every receiver, and none of its bearings counts as direct for growth. That left 2 of the false incidents on replay, and coasts at 73.4; 90.9.
+Seeds 400 to 403 of `thin-coasts`, run only afterwards, had none in 510 hours. We did not measure what the rule costs in alerts where clocks do slip.

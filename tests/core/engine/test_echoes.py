@@ -41,6 +41,16 @@ def test_on_bearings_that_are_known_to_be_clear_the_same_growth_is_a_drag():
     assert "drifting away" in stage.incidents[0].evidence
 
 
+@pytest.mark.parametrize("late_m", [setting_in(50, 900), lambda _: 9000], ids=["growth", "gap"])
+@pytest.mark.parametrize("slips_an_hour", [0.5, 6])
+def test_two_clocks_convict_only_if_neither_slips_often(slips_an_hour, late_m):
+    stage = with_echoes(Stage(), late_m, (0, 1))
+    stage.model.clocks["direct"] = 2**32 - 1
+    stage.model.clocks["slips_hz"][0] = slips_an_hour / 3600
+    stage.run()
+    assert bool(stage.incidents) == (slips_an_hour < 1)
+
+
 def test_an_echo_opens_none_against_a_clock_that_learned_from_another():
     stage = with_echoes(Stage(), lambda t: (900 * (t > 40), -800), (0, 1))
     stage.run()

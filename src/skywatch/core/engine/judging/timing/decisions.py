@@ -9,6 +9,8 @@
 |                          | the gap is vast and did not begin suddenly |
 | one receiver's fault     | it holds without any one. Or at most three hear it, none backs the |
 |                          | claim, and the gap is more than echoes and a wrong site explain |
+| a slip, beside an echo   | no clock slips often. Or it holds without any one, and is wide in |
+|                          | message after message, or its ranges meet |
 | echoes at two receivers  | the gap is wider than an echo. Or five agree on another place, and |
 |                          | three would have to be wrong |
 | a seam between clocks    | it grew, is gross, or is very clear; or the sites are proven |
@@ -56,6 +58,7 @@ class Case(NamedTuple):
     others: int  # and those that have not
     hearers: int  # with a clock or without
     may_be_seam: bool
+    may_be_slip: bool  # one of its clocks slips often
     needs_doubted_site: bool
     is_unfeigned: bool  # it would hold without any three receivers
 
@@ -132,7 +135,9 @@ def _convicts(case: Case, grounds: int, shared: bool) -> bool:
     if case.without_any < 1.0:
         few = max(case.others, case.hearers) <= _FEW_HEARERS and not case.may_be_seam
         enough = (few or grounds == Grounds.HINT.value) and not case.backers
-        return enough and case.is_wide and case.is_beyond_sites
+        return enough and case.is_wide and case.is_beyond_sites and not case.may_be_slip
+    if case.may_be_slip and not (placed or case.is_wide):
+        return False
     if case.may_be_seam and not case.is_located and case.without_any < _BEYOND_SEAM:
         return False
     plain = case.gap_m > _PLAIN_M and not case.is_sudden

@@ -6,6 +6,7 @@ Each of these can strike one aircraft alone, so no other aircraft vouches agains
 | error        | adds to a range |
 | ------------ | --------------- |
 | an echo      | up to `ECHO_M`, from some bearings. It may set in at once, or over minutes. |
+| a slip       | any length, at a clock that slips often, even just after it was vouched for |
 | a wrong site | up to its own error, times the turn of the line of sight |
 """
 
@@ -23,6 +24,7 @@ UNTRIED_SITE_M = 40_000.0
 """How far out a site can be, from a direction that no other aircraft has confirmed."""
 
 _NOISE_SIGMAS = 3.0
+_OFTEN_HZ = 2.0 / 3600.0
 _ROUGH_M, _MISPLACED_SIGMAS = 170.0, 30.0
 _WRONG_SITE_M = 3000.0  # can pass unnoticed where receivers stand in a chain
 _PROVEN_SITE_M = 300.0  # and this, once the survey has proved it
@@ -32,6 +34,19 @@ _PROVEN_SITE_M = 300.0  # and this, once the survey has proved it
 def echo_m(clock: Record, east: float, north: float) -> float:
     """The most that an echo can put a range out: nothing on a bearing that is known clear."""
     return ECHO_M * may_echo(clock, east, north)
+
+
+@inner
+def slips_often(clock: Record) -> bool:
+    return bool(clock.slips_hz > _OFTEN_HZ)
+
+
+@inner
+def any_slips_often(ranges: Rows[Range]) -> bool:
+    often = False
+    for entry in ranges:
+        often |= slips_often(entry.clock)
+    return often
 
 
 @inner

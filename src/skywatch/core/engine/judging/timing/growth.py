@@ -33,7 +33,7 @@ class Seat(Row):
     residual_m: Float32  # against the others of that message
     noise_m2: Float32
     lasting_m2: Float32
-    direct: UInt32  # as its clock has it
+    direct: UInt32  # as its clock has it; none if it slips often, since a new line can bend
 
 
 class Growth(Row):
@@ -242,7 +242,8 @@ def _note(
     seat.east, seat.north, seat.tilt_m = entry.east, entry.north, entry.tilt_m
     seat.excused_m_s, seat.residual_m = _excused_m_s(entry, speed, allowed_m), entry.residual_m
     seat.noise_m2 = (1.0 - rg.LASTING_SHARE) * entry.variance_m2
-    seat.lasting_m2, seat.direct = 1.0 / entry.weight - seat.noise_m2, entry.clock.direct
+    seat.lasting_m2 = 1.0 / entry.weight - seat.noise_m2
+    seat.direct = 0 if errors.slips_often(entry.clock) else entry.clock.direct
 
 
 @inner

@@ -199,6 +199,7 @@ def _case_of(
         others=others,
         hearers=int(track.fingerprint.finding.witnesses),
         may_be_seam=may_be_seam,
+        may_be_slip=errors.any_slips_often(ranges[:count]),
         needs_doubted_site=doubtful,
         is_unfeigned=misfit.is_unfeigned(run),
     )
