@@ -12,13 +12,14 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | routing | Just after a reshard, 8 track points missed an incident's distant operator. | the run with healing and a reshard |
 | late | `delayed` lasted 21.3 s after a storage outage, where 20 is promised. Why all three standbys take over after one is not known either. | [second copies](second-copies.md); [cheap lateness](cheap-lateness.md) |
 | misdated | 31 of 51,400 verdicts were over 1 s out, and up to 24 s. | a run with healing, a removal and a restore |
-| status | After several whole restarts, statuses said on time for about 1 s while verdicts 48 s old arrived. | |
+| status | After several whole restarts, statuses said on time for about 1 s while verdicts 48 s old arrived. | A [likely cause](bugs/delay-not-shown.md) is cured, but this was never reproduced. |
 | late | A frozen aircraft's repeat came promptly, with a counter, and was judged only when a stalled copy came 9 s later. | a run with uneven feeders, at 52931e26 |
 | late | A data centre froze as a `reshard` ended, and verdicts waited up to 14.9 s, under `delayed`. | the same check |
-| false incident | An aircraft that up to two receivers heard seemed to drift 700 m, where clocks were failing every few minutes. It was unconfirmed. | `poor-coast`, seed 97007, at 52931e26 |
 | stop, perhaps | A machine that is added during a rotation may be given the storage password that is about to be refused. | by reading `cli/machines.py`; one run did not show it |
 | several, once each | In four runs with 816,000 messages, bursting feeders and starved scorers: a pair against both orders, an old verdict that stood 0.2 s without `lost`, and a late verdict that broke "sent where heard". Before any fault, repeated bytes had a spare late verdict. | [a build with a smaller pace](bugs/never-catches-up.md#three-other-paces), seeds 4401 and 4402 |
-| false incident | On real timing, an aircraft that was not spoofed got a confirmed incident, and seemed to drift from 1 to 3 km out. It opened 116 s after a cold start, and 38 s into another aircraft's drag-off. | `real_timing.py`, seed 4214; the incident opens at 52931e26 too |
 | order | With repeated stalls of 3 s and 60% counters, all 73 `after_seq` were wrong. | `score`, at 52931e26 and 4e0a4fc5 |
 | false events, perhaps | A jamming event's start was outside every true jam, perhaps as it had merged with a spoof. A gap in coverage opened 22 s after its return. | the last check of the promises, at 4e0a4fc5 |
 | late | 28 deliveries took over 5 s, and up to about 6.4 s, around a data centre's freeze. | the same run |
+| misdated | 25 `arrived` times were up to 5.2 s after the first exported copy, which a cut-off node probably held. | [a lost data centre](bugs/mixed-faults-remain.md) |
+| area events | One of 150 ended while its source was on. In five, most members were not victims. A long one can lapse its mark with no change. A world with 45 unrelated spoofs a minute had one false event. | [simulated sources](spells-and-events.md) |
+| fewer clean | From a cold start with no clocks, the share of `clean` fell from 70.0 to 66.1%. | `no-clocks-untrained`, seed 0, against d751e578 |

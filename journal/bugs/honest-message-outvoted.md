@@ -1,6 +1,6 @@
 # Honest messages were outvoted beside feeds with no counter
 
-Found by an independent test with slow second paths: 63 of 8,159. Its script was lost. Three worlds of mixed faults had 6, 6 and 4, of about 9,000 each.
+**Open.** Found by an independent test with slow second paths: 63 of 8,159. Its script was lost. Three worlds of mixed faults had 6, 6 and 4, of about 9,000 each.
 
 **Cause.** A message with one or two witnesses is contested if the crowd's is within 0.25 s of it. But a feed with no counter can put either time out by a whole beat.
 
