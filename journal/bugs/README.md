@@ -4,72 +4,77 @@ One file for each: how it showed, its cause, and what was tried.
 
 ## Open
 
-- [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
-- [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
-- [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened, and no old gaps
-- [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
+- [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
-- [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
+- [dragged-teacher-convicts](dragged-teacher-convicts.md): At a cold start, a dragged aircraft teaches the clocks, which then convict an honest one
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
-- [false-altitude-is-clean](false-altitude-is-clean.md): A false altitude can be clean
+- [faint-sources-share-event](faint-sources-share-event.md): Two faint sources that come on together can share an event
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
-- [fast-clock-thins-archive](fast-clock-thins-archive.md): With a retention of one day, a start with clocks days ahead thins the archive early
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
-- [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
 - [flicker-missed](flicker-missed.md): Without counters, a spoof that flickers was seldom alerted
 - [flushing-feeds-convict](flushing-feeds-convict.md): Feeds with no counters that are all written every 2 s convict honest aircraft
-- [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
-- [guessed-bytes-outvote](guessed-bytes-outvote.md): A feeder that knows a message's bytes beforehand takes its verdict
-- [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
+- [honest-drifts-alerted](honest-drifts-alerted.md): Honest aircraft are alerted as drifting, where clocks are cheap or hearers few
 - [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
-- [import-warps-staggered-captures](import-warps-staggered-captures.md): `import beast` misdated captures that did not start and stop together
+- [jam-in-backlog-unlisted](jam-in-backlog-unlisted.md): A jam that is heard only in a backlog leaves no spell and no event
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
-- [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
-- [lone-stamp-loses-queue](lone-stamp-loses-queue.md): A timestamp that is too high can cost a queued feed part of its lag
-- [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
+- [mixed-faults-remain](mixed-faults-remain.md): Worlds of mixed faults still break a promise now and then
+- [neighbour-keeps-event-open](neighbour-keeps-event-open.md): A neighbouring source can keep an event open after its own has stopped
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
-- [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
-- [receipt-takes-first-time](receipt-takes-first-time.md): A cut-off node dropped the first copies of feeds whose other path had stalled
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [replay-on-slow-feeds-judged-twice](replay-on-slow-feeds-judged-twice.md): Beside replay attacks, slow feeds with no counters get messages judged twice
+- [rollback-leaves-spells](rollback-leaves-spells.md): Going back to the last release leaves spells open for ever
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for a day is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
-- [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
+- [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
 - [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
-- [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
-- [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
-- [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
+- [step-in-stall-says-sent](step-in-stall-says-sent.md): A counter that steps during a stall can give a wrong time with the basis `sent`
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
-- [thin-traffic-hides-lost-sign](thin-traffic-hides-lost-sign.md): Without counters, a list that lacked its minus signs convicted thin traffic
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
-- [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
-- [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
+- [unseen-step-passes-for-proof](unseen-step-passes-for-proof.md): Counters that step unseen in a queue can give a false `sent`
 - [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 
-## Cured, or stated as a limit
+## Limits
+
+For each, a test stages two worlds that give the same bytes.
+
+- [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
+- [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
+- [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
+- [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
+- [guessed-bytes-outvote](guessed-bytes-outvote.md): A feeder that knows a message's bytes beforehand takes its verdict
+- [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
+- [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
+- [small-source-under-way](small-source-under-way.md): A small source that is never seen to come on gets its event late, or none
+- [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
+- [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
+- [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
+
+## Cured, or stated in the manual as a limit
 
 - [acked-but-unrecorded](acked-but-unrecorded.md): A damaged parcel was dropped, and then acknowledged
 - [acknowledged-jam-alarms](acknowledged-jam-alarms.md): An acknowledged jam kept alarming
 - [add-deletes-listed-key](add-deletes-listed-key.md): `machines add` deleted a key that the cluster had listed, and an interrupted `init` could not be run again
 - [add-without-uuid-revokes](add-without-uuid-revokes.md): `receivers add` with no `uuid` column revoked the receivers
 - [added-machines-hide-evidence](added-machines-hide-evidence.md): Older gateways could not read segments that had moved to added machines
+- [adsb-off-opens-jamming](adsb-off-opens-jamming.md): A formation that switched ADS-B off was announced as jamming
 - [after-ignored-with-cursor](after-ignored-with-cursor.md): `Client.alerts` ignored `after` when it had a cursor file
+- [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 - [alerts-ok-while-behind](alerts-ok-while-behind.md): The alert stream said `: ok` while a scorer was far behind
 - [area-events-misgroup](area-events-misgroup.md): Area events left out part of a small attack
 - [asterix-refuses-broadcast](asterix-refuses-broadcast.md): `asterix` said only "Permission denied" for a broadcast address
@@ -104,7 +109,9 @@ One file for each: how it showed, its cause, and what was tried.
 - [cleared-by-coarse-verdicts](cleared-by-coarse-verdicts.md): A gross spoof that shrank to 20 km was cleared
 - [client-gives-up-on-replay](client-gives-up-on-replay.md): The client gave up on a replay that was only queued
 - [clock-cure-stops-intake](clock-cure-stops-intake.md): The runbook's cure for a fast cluster time stopped all recording
+- [clock-fractions-truncated](clock-fractions-truncated.md): A `clock` in microseconds was scored with no warning
 - [clock-step-doubles-repeats](clock-step-doubles-repeats.md): When a counter stepped back by under half a second, repeated positions got a second verdict
+- [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
 - [clockless-coast-seldom-clean](clockless-coast-seldom-clean.md): Without clocks, a fifth to a half of well-covered honest messages along a coast are not clean
 - [clockless-export-doubles](clockless-export-doubles.md): A receiver with no counter and two connections was exported twice
 - [clockless-false-clean](clockless-false-clean.md): Without clocks, a few messages 100 km out are clean
@@ -116,6 +123,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [closing-changes-largest-offset](closing-changes-largest-offset.md): Closing an incident changed its largest offset
 - [closing-cuts-incident-export](closing-cuts-incident-export.md): An incident's export shrank when it closed
 - [console-cannot-leave-public-gateway](console-cannot-leave-public-gateway.md): With public certificates, the console could not move to another gateway
+- [console-hides-what-matters](console-hides-what-matters.md): The console drew the eye to the wrong things
 - [console-keeps-old-gateways](console-keeps-old-gateways.md): An open console never learns of new gateways
 - [console-misdates-last-suspect](console-misdates-last-suspect.md): After a break in its stream, the console misdated the last suspect verdict
 - [console-never-loads-region](console-never-loads-region.md): The console never opened if its region took over 2.5 s to download
@@ -132,13 +140,17 @@ One file for each: how it showed, its cause, and what was tried.
 - [damaged-leader-stalls-copy](damaged-leader-stalls-copy.md): A damaged leader could stall the mending of another replica for good
 - [damaged-parcel-crash-loop](damaged-parcel-crash-loop.md): One bit in a held file crashed an ingest node for ever
 - [damaged-spool-stops-feeder](damaged-spool-stops-feeder.md): One bad block in the spool stopped `skywatch feed` for good
+- [date-called-a-uuid](date-called-a-uuid.md): A date in `server_time` was refused as "(a UUID)"
 - [date-read-as-seconds](date-read-as-seconds.md): `export --until 20270108` was read as a time in 1970
 - [deaf-client-is-kept](deaf-client-is-kept.md): Alert streams that took nothing were never disconnected
 - [declared-error-convicted](declared-error-convicted.md): An error of 9.5 km with type code 18 was convicted near receivers
+- [defaults-excused-by-caveats](defaults-excused-by-caveats.md): A plain token could silence alarms, and a plain webhook missed jamming
+- [delayed-for-partial](delayed-for-partial.md): Statuses said `delayed` as a data centre failed, where only `partial` seemed due
 - [departure-stays-grounded](departure-stays-grounded.md): A departure from a jammed airport was never tracked
 - [deposed-scorer-drops-input](deposed-scorer-drops-input.md): A deposed scorer dropped a tick's input
 - [detailed-region-kills-console](detailed-region-kills-console.md): The console never started for a detailed region
 - [dismiss-erases-note](dismiss-erases-note.md): Dismissing an incident erased its note
+- [documented-restore-lacks-key](documented-restore-lacks-key.md): The documented `restore` failed for want of a key that `backup` never wrote
 - [doubted-for-ever](doubted-for-ever.md): Two honest receivers stayed doubted for good
 - [draft-note-changes-aircraft](draft-note-changes-aircraft.md): A typed note moved to the next aircraft's page
 - [drag-off-loses-true-altitude](drag-off-loses-true-altitude.md): A level drag-off's track lost its true altitude for good
@@ -167,6 +179,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [exact-exponents-refused](exact-exponents-refused.md): `score` refused exact numbers with an exponent as rounded
 - [exchange-halves-feeds](exchange-halves-feeds.md): Exchanging machines halved a large cluster's feed addresses
 - [export-by-todays-region](export-by-todays-region.md): An operator's export had verdicts that it was never sent
+- [export-drops-jamming](export-drops-jamming.md): An export that was scored showed no jamming
 - [export-merges-sendings](export-merges-sendings.md): Export merged two sendings that a receiver with no counter heard at different levels
 - [export-undercounts-period](export-undercounts-period.md): After idle months, an export could take far more memory than stated
 - [export-waits-for-added-machine](export-waits-for-added-machine.md): With one of three disks full, `export` failed between `machines add` and the new machine's start
@@ -175,15 +188,20 @@ One file for each: how it showed, its cause, and what was tried.
 - [failed-disk-crashes-serve](failed-disk-crashes-serve.md): A machine that was healed for its failed disk ended its own `serve`
 - [failed-disk-never-healed](failed-disk-never-healed.md): A machine with a failed disk was never healed
 - [failover-cuts-report-flights](failover-cuts-report-flights.md): A dispatcher that died as an attack ended left its report's flights cut short
+- [failover-says-unheard](failover-says-unheard.md): A dispatcher's failover turned `recovered` into `unheard`
 - [faint-aircraft-dates-end](faint-aircraft-dates-end.md): A faint aircraft's next position dated the end of a jam
 - [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
+- [false-altitude-is-clean](false-altitude-is-clean.md): A false altitude can be clean
 - [false-low-altitude-outside-radius](false-low-altitude-outside-radius.md): A spoof with a false altitude too had its true position outside the radius
 - [far-bad-fix-convicts](far-bad-fix-convicts.md): One bad fix, far out, opened an incident if it waited in a backlog
+- [far-offset-is-chord](far-offset-is-chord.md): A spoof to another continent was said to be 1,200 km less far out than it was
 - [far-offset-not-surveyed](far-offset-not-surveyed.md): An offset that throws every claim far from the receivers went unalerted
+- [fast-clock-thins-archive](fast-clock-thins-archive.md): A start with clocks days ahead thins the archive that much early
 - [fast-spoof-never-alerted](fast-spoof-never-alerted.md): A claim that moved at 1,500 m/s was never alerted
 - [feeder-clock-step](feeder-clock-step.md): A step of the feeder's clock turned its spool into a flood
 - [feeder-lookup-hangs](feeder-lookup-hangs.md): One name's lookup could hold `skywatch feed` from every node
 - [feeder-test-patches-nodes](feeder-test-patches-nodes.md): A feeder's test failed now and then
+- [feet-become-metres](feet-become-metres.md): The join page misread or refused what people paste, and could lose a key
 - [few-near-images-convict](few-near-images-convict.md): A few neighbours without their minus sign convict honest aircraft near Greenwich
 - [few-seats-overrule-crowd](few-seats-overrule-crowd.md): One drifting clock convicted an aircraft that a whole hub confirmed
 - [figures-not-rerun](figures-not-rerun.md): Some stated figures were not measured on this code
@@ -213,6 +231,8 @@ One file for each: how it showed, its cause, and what was tried.
 - [good-clocks-rejected](good-clocks-rejected.md): Intake took a queue for a bad counter, and a counter's step for lag
 - [gradual-jam-starts-late](gradual-jam-starts-late.md): A jam that aircraft entered one by one began late, and lacked its first victims
 - [group-teaches-its-spoof](group-teaches-its-spoof.md): A close group taught its spoof to the clocks, and was then clean 150 km out
+- [growth-alerts-honest](growth-alerts-honest.md): A calibrator that was behind had honest aircraft alerted, and said nothing
+- [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
 - [healed-pause-loses](healed-pause-loses.md): A machine that was paused until it was healed lost all that its feeders sent meanwhile
 - [healed-return-closes-feeders](healed-return-closes-feeders.md): A healed machine's return closed its feeders' only connections
 - [height-misread](height-misread.md): A height of 1,200 was saved as 1.2 m
@@ -234,16 +254,18 @@ One file for each: how it showed, its cause, and what was tried.
 - [import-restart-opens-incidents](import-restart-opens-incidents.md): A restart in the first capture warped all the others
 - [import-takes-compressed-capture](import-takes-compressed-capture.md): `import beast` read a compressed capture as noise
 - [import-warps-mixed-clocks](import-warps-mixed-clocks.md): `import beast` warps time when GPS clocks and counters are mixed
+- [import-warps-staggered-captures](import-warps-staggered-captures.md): `import beast` misdated captures that did not start and stop together
 - [incident-stale-when-cut-off](incident-stale-when-cut-off.md): An out-of-date incident came with no `delayed`
 - [inherited-zero-outlives-counter](inherited-zero-outlives-counter.md): After a restart of everything, old zeros made every feed seem hours behind
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
 - [interrupted-encrypt-goes-plain](interrupted-encrypt-goes-plain.md): If the first `backup --encrypt` was interrupted, the next run made a plain backup
 - [jam-hides-lost-coverage](jam-hides-lost-coverage.md): Under a jam or a wide spoof, receivers that fell silent opened no gap
+- [jam-under-way-unseen](jam-under-way-unseen.md): A jam that was under way when listening began opened no event
 - [jammed-aircraft-vanish](jammed-aircraft-vanish.md): Jammed aircraft vanished
 - [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius
+- [jamming-outlasts-jammer](jamming-outlasts-jammer.md): Aircraft that never regained their fix kept an event open after the jammer stopped
 - [jittery-feeds-merge-repeats](jittery-feeds-merge-repeats.md): Feeds that flush slowly left repeats with no verdict
 - [joining-gives-dead-answers](joining-gives-dead-answers.md): Joining could give a dead UUID, or a link that browsers refuse
-- [jamming-outlasts-jammer](jamming-outlasts-jammer.md): Aircraft that never regained their fix kept an event open after the jammer stopped
 - [jump-decodes-far-away](jump-decodes-far-away.md): A jumping aircraft's verdict can name a place thousands of kilometres from its claim
 - [jump-with-altitude-missed](jump-with-altitude-missed.md): Without clocks, a jump that also dropped its altitude was missed or misplaced
 - [lagging-shards-false-alerts](lagging-shards-false-alerts.md): Shards that fell behind starved the calibrator, and honest aircraft were alerted
@@ -272,7 +294,9 @@ One file for each: how it showed, its cause, and what was tried.
 - [local-checkpoint-skips-handover](local-checkpoint-skips-handover.md): After a change of engine, a scorer can restart from the old writer's state
 - [locate-stops-last-scorer](locate-stops-last-scorer.md): `machines locate` stopped a shard's only live scorer
 - [lone-frozen-backlog-unjudged](lone-frozen-backlog-unjudged.md): A frozen aircraft's backlog got no verdicts if its hearers heard no other
+- [lone-stamp-loses-queue](lone-stamp-loses-queue.md): A timestamp that is too high can cost a queued feed part of its lag
 - [long-entry-extra-verdict](long-entry-extra-verdict.md): A long entry of a reception log gave a repeat three verdicts
+- [long-lines-stop-clients](long-lines-stop-clients.md): A client with the usual limit on a line could not resume the verdict stream
 - [long-spool-taken-for-flood](long-spool-taken-for-flood.md): A long spool that was dated before its feed's last frame was taken for a flood
 - [loop-in-backlog-unjudged](loop-in-backlog-unjudged.md): A looping claim's lap got no verdicts, if it came in a backlog
 - [looping-spoof-unjudged](looping-spoof-unjudged.md): A spoof that played one stretch of track again and again lost verdicts
@@ -294,6 +318,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [merged-event-never-announced](merged-event-never-announced.md): An operator's incident was in an event of which it got no notice
 - [merged-event-starts-late](merged-event-starts-late.md): Jamming that took in an event of spoofing lost its start
 - [merged-events-miscount](merged-events-miscount.md): After two area events merged, the counts of both were wrong
+- [merged-feed-second-seq](merged-feed-second-seq.md): With no counters, a feed that merges radios gives messages a second `seq`
 - [merger-hides-note](merger-hides-note.md): An event's note could not be found once the event merged
 - [milliseconds-read-as-seconds](milliseconds-read-as-seconds.md): A time in milliseconds gave an empty answer
 - [misdated-backlog-convicts](misdated-backlog-convicts.md): An honest aircraft got an incident if every counter misdated its backlog alike
@@ -316,6 +341,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [new-writer-misses-points](new-writer-misses-points.md): A new writer's first track points missed an incident's distant operators
 - [newcomer-outvotes-proven](newcomer-outvotes-proven.md): A receiver on probation got proven receivers' messages outvoted
 - [newcomers-hide-frames](newcomers-hide-frames.md): Receivers on probation hid a callsign, and a jammed aircraft
+- [newcomers-miscounted](newcomers-miscounted.md): An acknowledged event miscounted who had joined it since
 - [next-beat-repeat-unwitnessed](next-beat-repeat-unwitnessed.md): A position that was repeated on the very next beat lost its witnesses
 - [no-alert-when-shard-stops](no-alert-when-shard-stops.md): No critical alert fired when both scorers of a shard hung
 - [no-altitude-false-incident](no-altitude-false-incident.md): An honest aircraft that reported no altitude got an incident
@@ -323,10 +349,13 @@ One file for each: how it showed, its cause, and what was tried.
 - [no-rule-when-alerts-stop](no-rule-when-alerts-stop.md): With both dispatchers hung, no Prometheus rule fired
 - [node-stays-out](node-stays-out.md): `partial` outlasted a removed machine, and a cut-off node stayed without feeders
 - [noise-restores-coverage](noise-restores-coverage.md): Noise from receivers with no antenna ended a gap as `restored`
+- [note-takes-over-mark](note-takes-over-mark.md): A note changed a mark, or silenced an alarm
 - [notes-overwrite-each-other](notes-overwrite-each-other.md): Two consoles' notes overwrote each other
+- [object-lock-bucket-refused](object-lock-bucket-refused.md): No upload could go to a bucket with Object Lock
 - [old-backlog-second-seq](old-backlog-second-seq.md): A copy over ten minutes late took a second seq
 - [old-event-mark-vanishes](old-event-mark-vanishes.md): A mark on a past area event was answered 200, and never showed
 - [old-positions-false-incidents](old-positions-false-incidents.md): Honest positions 1.2 to 1.75 s old, on an airway off a coast, opened incidents
+- [old-replay-lacks-second-looks](old-replay-lacks-second-looks.md): Replay through an earlier engine left out its second looks
 - [old-scrape-token-when-cut-off](old-scrape-token-when-cut-off.md): `tokens scrape` passed while a cut-off machine took the old token
 - [old-spool-counts-as-full](old-spool-counts-as-full.md): An empty spool of 4e097ac counted as full
 - [one-bad-certificate-ends-watch](one-bad-certificate-ends-watch.md): One gateway's expired certificate ended `watch`
@@ -336,10 +365,12 @@ One file for each: how it showed, its cause, and what was tried.
 - [one-name-pins-feeder](one-name-pins-feeder.md): `skywatch feed` stayed on a frozen node if one name stood for several
 - [one-restart-for-each-lane](one-restart-for-each-lane.md): Damage in many lanes took a restart for each
 - [one-wrong-site](one-wrong-site.md): One receiver listed 1.2 km from its site opened incidents on honest aircraft
+- [open-report-is-stale](open-report-is-stale.md): An open report stood still while its event went on
 - [outage-hides-spoof](outage-hides-spoof.md): A spoof that came and went in a storage outage of over a minute was never alerted
 - [over-when-unheard](over-when-unheard.md): "Spoofing is over" when the aircraft had only gone unheard
 - [overlapping-backups-roll-back](overlapping-backups-roll-back.md): Of two backups to one store that overlapped, the older replaced the newer
 - [overload-convicts](overload-convicts.md): A machine that could not carry its load alerted honest aircraft
+- [overload-judges-twice](overload-judges-twice.md): In an overload, a message whose copies waited at two ingest nodes got two late verdicts
 - [padding-holds-up-alerts](padding-holds-up-alerts.md): Padding for proxies held up alerts on a thin line
 - [page-answers-for-dead-connection](page-answers-for-dead-connection.md): A dead connection answered for a working receiver
 - [parked-aircraft-open-jamming](parked-aircraft-open-jamming.md): Parked aircraft were tracked, and opened a jamming event
@@ -355,12 +386,14 @@ One file for each: how it showed, its cause, and what was tried.
 - [property-test-leaves-out](property-test-leaves-out.md): The engine's property test left out the faults that broke it
 - [proxy-404-ends-watch](proxy-404-ends-watch.md): A proxy's 404 ended `watch`
 - [proxy-404-stops-console-reload](proxy-404-stops-console-reload.md): A console that is reloaded behind a proxy's 404 never opens
+- [pulsing-jammer-ends](pulsing-jammer-ends.md): A pulsing jammer's event ended while its victims were jammed
 - [put-back-mixes-shards](put-back-mixes-shards.md): A backup's rescued verdicts were read as another shard's
 - [queued-crowd-misdated](queued-crowd-misdated.md): When every feed was 2 s late, one undated copy misdated its message
 - [quiet-archive-is-late](quiet-archive-is-late.md): Quiet traffic waited up to an hour for the archive
 - [quiet-sky-hides-gross-spoof](quiet-sky-hides-gross-spoof.md): In a nearly empty sky, an aircraft that entered 200 km out was not alerted
 - [read-only-backup](read-only-backup.md): A cluster restored from a read-only backup never started
 - [rebooted-decoder-goes-unread](rebooted-decoder-goes-unread.md): `skywatch feed` ignores a decoder for 150 s after its power cut
+- [receipt-takes-first-time](receipt-takes-first-time.md): A cut-off node dropped the first copies of feeds whose other path had stalled
 - [receipts-before-slices](receipts-before-slices.md): A dying ingest node's last entry reaches scorers 6 s late
 - [receipts-delay-live-copies](receipts-delay-live-copies.md): A healthy node dropped live copies for a log that had a backlog
 - [receivers-uncounted-without-first-gateway](receivers-uncounted-without-first-gateway.md): With the first gateway down, no receivers were counted
@@ -389,7 +422,9 @@ One file for each: how it showed, its cause, and what was tried.
 - [report-gives-old-level](report-gives-old-level.md): A report gave a flight's level from before the jam
 - [rerouted-feeds-hide-jump](rerouted-feeds-hide-jump.md): With no counters, feeds that had caught up hid a jump
 - [resent-second-takes-second-seq](resent-second-takes-second-seq.md): Frames that one stream sent again got second verdicts
+- [reserve-leaks-away](reserve-leaks-away.md): A full disk's reserve leaked away, and the node then read into memory
 - [reshard-has-no-limit](reshard-has-no-limit.md): `reshard` took any number
+- [restart-called-unsteady](restart-called-unsteady.md): A newcomer was told that its clock was unsteady after a restart
 - [restart-enrols-revoked-uuid](restart-enrols-revoked-uuid.md): A restart of `up` enrolled a revoked UUID again
 - [restart-merges-repeats](restart-merges-repeats.md): After an ingest node restarts, `export` can merge two receptions of the same bytes
 - [restart-opens-false-gap](restart-opens-false-gap.md): A rolling restart opened a false gap over receivers with an empty sky
@@ -398,6 +433,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [restore-ignored-on-used-disks](restore-ignored-on-used-disks.md): A restored cluster that was given the old one's disks discarded the backup
 - [restore-repeats-webhooks](restore-repeats-webhooks.md): After a restore, delivered alerts came under another `webhook-id`
 - [restore-skips-alerts](restore-skips-alerts.md): After a restore, resuming by `seq` skipped alerts
+- [restored-gap-understates](restored-gap-understates.md): A gap that was restored in stages ended as a small one
 - [restored-sample-differs](restored-sample-differs.md): After a restore, `replay --sample` drew verdicts whose input was thinned
 - [resumed-spoof-off-the-map](resumed-spoof-off-the-map.md): A spoof that outlived its event was off the daily map
 - [retention-breaks-new-replays](retention-breaks-new-replays.md): After a long stop, retention deleted the input of new verdicts
@@ -420,8 +456,10 @@ One file for each: how it showed, its cause, and what was tried.
 - [sampled-verdicts-unreceived](sampled-verdicts-unreceived.md): A test found 278 of 1,000 replayed verdicts unreceived
 - [saved-site-says-not-connected](saved-site-says-not-connected.md): Saving a site said that the receiver was not connected
 - [scrape-token-in-log](scrape-token-in-log.md): A scrape token with a Windows line ending was written to the supervisor's log
+- [search-gives-false-all-clear](search-gives-false-all-clear.md): Searches found nothing where something had happened
 - [search-says-none](search-says-none.md): Search said "none" when it could not know
 - [second-finish-empties-segment](second-finish-empties-segment.md): A second attempt to finish a segment replaced it with an empty one
+- [second-jammer-is-silent](second-jammer-is-silent.md): A second jammer was hidden by the first one's mark
 - [second-lap-unjudged](second-lap-unjudged.md): Bytes that came round again got no verdict, though a counter showed both sendings
 - [second-passing-error-drops-spool](second-passing-error-drops-spool.md): A second passing error still cost `skywatch feed` a file of its spool
 - [second-path-copy-judged-again](second-path-copy-judged-again.md): A second connection's copy of a closed message took a second verdict
@@ -431,17 +469,21 @@ One file for each: how it showed, its cause, and what was tried.
 - [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
 - [shared-address-called-wild](shared-address-called-wild.md): Honest aircraft that share an address were convicted of hopping
 - [shared-address-hides-spoof](shared-address-hides-spoof.md): A spoof on an address that two others share was missed
+- [shared-address-is-degraded](shared-address-is-degraded.md): Two aircraft with one address can be listed as degraded
 - [shared-delay-splits-dates](shared-delay-splits-dates.md): A delay that all counters shared gave one sending two times
 - [shared-uuid-takes-turns](shared-uuid-takes-turns.md): Two stations with one UUID took turns, and were never quarantined
 - [short-export-misses-named-id](short-export-misses-named-id.md): A short period's export could lack an id that a verdict names, or repeat its neighbour's row
 - [short-gap-opens-jamming](short-gap-opens-jamming.md): A gap of 3 s in a region's feeds opened a jamming event
 - [shrink-strands-archive](shrink-strands-archive.md): Removals that overlapped stopped all three archivers of a segment before it was copied
 - [signal-fractions-become-unknown](signal-fractions-become-unknown.md): Signal levels from 0 to 1 were read as unknown
+- [silence-counts-as-recovery](silence-counts-as-recovery.md): Victims that were next heard sound, far away, ended their event
+- [silent-receivers-hide-gap](silent-receivers-hide-gap.md): Receivers that fell silent but stayed connected hid much of their gap
 - [since-skips-verdicts](since-skips-verdicts.md): `export verdicts --since` could leave out the period's first verdicts
 - [six-tabs-starve-console](six-tabs-starve-console.md): Six tabs of the console show no new incident once the other gateway dies
 - [skipped-shards-claim-old-engine](skipped-shards-claim-old-engine.md): After two quick reshards, `replay --sample` spoke of a release that never ran
 - [slow-drag-bends-clocks](slow-drag-bends-clocks.md): Clocks followed a slow drag-off of a holding stack, which stayed clean 6 km out
 - [slow-drain](slow-drain.md): A backlog drained at one fixed rate
+- [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
 - [slow-feeds-level-themselves](slow-feeds-level-themselves.md): Slow feeds that were tied only to each other passed for prompt
 - [slow-line-backlog-unjudged](slow-line-backlog-unjudged.md): A backlog from a slow line was taken for a flood
 - [slow-link-says-live](slow-link-says-live.md): On a slow line, old verdicts came with `delayed: false`
@@ -459,7 +501,9 @@ One file for each: how it showed, its cause, and what was tried.
 - [spoofed-start-hides-drag](spoofed-start-hides-drag.md): Spoofed aircraft at a start left good clocks ten times coarser for minutes
 - [spoofed-start-never-alerted](spoofed-start-never-alerted.md): If most aircraft had offsets of their own when clocks were learned, none was alerted
 - [spoofed-twice-silent](spoofed-twice-silent.md): An aircraft spoofed to one place a second time got no verdicts
+- [spoofing-outlasts-spoofer](spoofing-outlasts-spoofer.md): A victim that stayed wrong kept its event open, and widened its NOTAM
 - [spool-late-under-on-time](spool-late-under-on-time.md): After an outage, no status covered what `skywatch feed` still held
+- [stale-census](stale-census.md): An aircraft that came back was counted where it had been lost
 - [stale-folder-balance](stale-folder-balance.md): From a folder that was not served, `machines balance` moved nothing
 - [stale-mark-after-cut](stale-mark-after-cut.md): After a cut, a gateway showed a mark that had been replaced
 - [stale-now](stale-now.md): "Now" showed a minute-old offset beside `clean`
@@ -467,6 +511,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [stall-drops-new-feeders](stall-drops-new-feeders.md): A node that stalled while feeders were naming themselves closed them unread
 - [stall-ends-area-event](stall-ends-area-event.md): A stall ended an area event whose attack went on
 - [stall-hides-area-event](stall-hides-area-event.md): An attack inside a stall was never posted as an area event
+- [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`
 - [status-says-on-time](status-says-on-time.md): A cut from a few feeders, or a long one, showed in no status
 - [stepped-clock-cuts-machine-off](stepped-clock-cuts-machine-off.md): A clock stepped back to before `init` cut its machine off
@@ -475,6 +520,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [stopped-track-looks-current](stopped-track-looks-current.md): A jammed aircraft's last tracked place was drawn as current
 - [store-backup-never-mends](store-backup-never-mends.md): One flipped bit in a store's backup failed every later `backup`
 - [store-drops-session-token](store-drops-session-token.md): A temporary key was refused as unknown
+- [store-error-hides-cause](store-error-hides-cause.md): A store with an untrusted certificate gave only "error sending request"
 - [store-move-strands-newest](store-move-strands-newest.md): `object-store` took a new address that lacked the newest segment
 - [store-needs-bulk-delete](store-needs-bulk-delete.md): A store with no bulk delete failed every backup but the first
 - [store-never-scrubbed](store-never-scrubbed.md): Nothing read a durable store's only copy again
@@ -487,7 +533,9 @@ One file for each: how it showed, its cause, and what was tried.
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one
 - [thin-return-is-late](thin-return-is-late.md): When a thinly heard spoof ended, prompt messages got late verdicts
 - [thin-survey-convicts](thin-survey-convicts.md): In a thin network whose sites are kilometres out, the survey was late or too sure
+- [thin-traffic-hides-lost-sign](thin-traffic-hides-lost-sign.md): Without counters, a list that lacked its minus signs convicted thin traffic
 - [third-secret-drops-first](third-secret-drops-first.md): Two `webhooks add` in a day ended the handler's secret at once
+- [three-forgers-frame](three-forgers-frame.md): Three forgers framed an aircraft that more honest receivers heard
 - [times-from-zero-crash](times-from-zero-crash.md): A recording that counted from 0 crashed `score`
 - [token-in-gateway-log](token-in-gateway-log.md): A token was written to the gateway's log
 - [torn-cache-crash-loop](torn-cache-crash-loop.md): An empty file in the compile cache crashed a node for ever
@@ -530,6 +578,8 @@ One file for each: how it showed, its cause, and what was tried.
 - [upgrade-leaves-incident-open](upgrade-leaves-incident-open.md): After an upgrade, an incident that was clearing stayed open
 - [upgrade-mixes-formats](upgrade-mixes-formats.md): Formats changed after 2335af33 with no new edition or engine
 - [upgrade-unplaces-jammed](upgrade-unplaces-jammed.md): A change of engine forgot when and where each fix was lost
+- [uptime-taken-for-queue](uptime-taken-for-queue.md): A receiver that restarted as it redialled had its verdicts dated days early
+- [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
 - [waiting-copy-lost](waiting-copy-lost.md): A crash can cost more than the last second of what one connection alone brought
 - [watch-skips-alerts-on-reconnect](watch-skips-alerts-on-reconnect.md): `watch` lost alerts if it reconnected before its first
 - [weak-transmitter-convicted](weak-transmitter-convicted.md): Without clocks, an honest aircraft with a weak transmitter got an incident
