@@ -61,3 +61,8 @@ def test_beside_replays_slow_feeds_with_no_counters_get_nothing_judged_twice():
     world.frames["clock"] = 0
     db = run(Mixture(32, "stalled", 0, 20.0, 0, "missing", "moving", False, False), world)
     assert db.sql(COSTS["uncounted twice"]).fetchall() == []
+
+
+@pytest.mark.xfail(reason="honest-message-outvoted", strict=True, raises=AssertionError)
+def test_no_honest_message_is_outvoted():
+    assert not any(count(draw(11), {"outvoted": COSTS["outvoted"]}).values())
