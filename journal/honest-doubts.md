@@ -89,9 +89,11 @@ Counting an aircraft as a teacher only if three quarters of its pegs agree (ebbb
 | neither | 4 | 57 |
 | While another aircraft misfits a young line, a tie needs two aircraft (6b708470 has it). | 3 | 42 |
 | That, and a young line is doubted by twice what two aircraft misfit | 2 | 41 |
-| **The doubt alone** | 3 | 57 |
+| The doubt alone (c9a339b1 has it) | 3 | 57 |
 
 On 300 fresh starts, with the engine's allowance for echoes, 3 had a false incident, all unconfirmed, and 49% of the drags were alerted.
+
+**The doubt was taken out again.** It cured one start in 111, which chance could give. Where many aircraft are dragged, as in test_far_places.py, they misfit sound young lines too: 8 of 16 drags were alerted by 800 m, against 11 without it. The 300 starts above were run with it.
 
 We first asked two aircraft for every tie. With the doubt, that left 1 of 300. But it alerted 44% of the drags in place of 61%, and a starved calibrator stated 300 m for 31% of its pairs, where 40 are required.
 One against one is a draw, and to be silent in it loses the dragged aircraft as often as it spares the honest one. The incident that results is unconfirmed, and [the bug stays open](bugs/dragged-teacher-convicts.md).

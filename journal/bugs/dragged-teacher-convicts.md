@@ -5,7 +5,7 @@
 **Cause.** Three pairs of aircraft passed for proof that every counter ran at a wrong rate, and a district's clocks were forgotten. The new lines were fitted to a dragged aircraft.
 An honest one counted as a second teacher, because one of its pegs lay where the two lines crossed. Lines that were built on those were 2.5 km out, and stated 50 m.
 
-**Fix.** A wrong rate needs five pairs of aircraft. A teacher needs three quarters of its pegs to agree. A young line is doubted by what two aircraft misfit.
+**Fix.** A wrong rate needs five pairs of aircraft. A teacher needs three quarters of its pegs to agree.
 [The journal](../honest-doubts.md#young-lines) has the figures, and what else was tried.
 
 **What is left.** Where only two aircraft join two groups of young clocks, the link can follow the dragged one. The honest one then gets an unconfirmed incident.

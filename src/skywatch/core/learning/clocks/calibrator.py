@@ -33,6 +33,8 @@ _OUTLAST_SILENCE: Final = [
     "findings",
     "direct",
     "echoing",
+    "slips",
+    "lined_s",
     "published_island",
     "reading_s",
     "anchored",

@@ -6,7 +6,6 @@ from typing import Final
 from skywatch.base.geo import dot, east_north_up, minus
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.learning.clocks import ties, unproven, vantage
-from skywatch.core.learning.clocks.misleading import misled_m
 from skywatch.core.learning.clocks.tracks import (
     FRESH_S,
     MAX_NOISE_M,
@@ -138,7 +137,7 @@ def _describe(track: Record, now: float, clock: Record) -> None:
     clock.island, clock.vouched, clock.direct = track.island, vouched_at(track), track.direct
     clock.noise_m = math.sqrt(track.noise_m2 * (1.0 + _TAILS * track.outliers))
     lasting_m2 = line_variance_m2(track, min(now, clock.vouched + 2.0)) + track.lag_m**2
-    lasting_m2 += site_error_m(track) ** 2 + misled_m(track) ** 2
+    lasting_m2 += site_error_m(track) ** 2
     clock.bias_m = math.sqrt(lasting_m2 + _led_m(track) ** 2 + _LEAST_BIAS_M**2)
     vantage.describe(track.vantage, math.sqrt(track.noise_m2), clock)
     unproven.describe(track, clock)

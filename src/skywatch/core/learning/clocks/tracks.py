@@ -10,7 +10,6 @@ import numpy as np
 
 from skywatch.base.geo import EQUATOR_RADIUS_M, LIGHT_M_S
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.learning.clocks.misleading import MISFITS
 from skywatch.core.learning.clocks.ties import TIES
 from skywatch.core.learning.clocks.vantage import VANTAGE
 from skywatch.core.model.clocks import SITE_FIELDS, Proof, first_share
@@ -64,7 +63,6 @@ TRACK = np.dtype(
         # Its health.
         ("ties", TIES),
         ("vantage", VANTAGE),
-        ("misfits", MISFITS),
         ("direct", "u4"),  # as in CLOCK
         ("echoing", "u4"),  # a bit for each sector from which it hears reflections
         ("slips", "f4"),  # lines lost, fading over an hour

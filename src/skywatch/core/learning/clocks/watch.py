@@ -8,7 +8,7 @@ from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine.judging.timing import fix
 from skywatch.core.engine.judging.timing.ranges import altitude_m
-from skywatch.core.learning.clocks import bearings, misleading, succession, ties, vantage
+from skywatch.core.learning.clocks import bearings, succession, ties, vantage
 from skywatch.core.learning.clocks.acquire import Scratch
 from skywatch.core.learning.clocks.adjust import add_terms
 from skywatch.core.learning.clocks.collusion import note_dissent
@@ -91,8 +91,6 @@ def watch(
                 count += fit.agreeing
             elif _fit_no_place(tracks, message, present, scratch.ranges):
                 _accuse_all(tracks, message, present)
-            if message.basis != Basis.LOCATED.value:
-                misleading.note(tracks, present, message, not fit.loose)
             agreeing = _agreeing(present)
             if message.basis == Basis.BELIEVED.value:
                 bearings.note(sectors, tracks, message, present, as_claimed(message, present, fit))
