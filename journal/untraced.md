@@ -20,6 +20,7 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | order | With repeated stalls of 3 s and 60% counters, all 73 `after_seq` were wrong. | `score`, at 52931e26 and 4e0a4fc5 |
 | false events, perhaps | A jamming event's start was outside every true jam, perhaps as it had merged with a spoof. A gap in coverage opened 22 s after its return. | the last check of the promises, at 4e0a4fc5 |
 | late | 28 deliveries took over 5 s, and up to about 6.4 s, around a data centre's freeze. | the same run |
-| misdated | 25 `arrived` times were up to 5.2 s after the first exported copy, which a cut-off node probably held. | [a lost data centre](bugs/mixed-faults-remain.md) |
+| misdated | Some times were after the first exported copy, which had probably yet to reach the engine: 25 by up to 5.2 s in a cut, 52 by up to 1.3 s in an overload, and 48 by up to 0.06 s in a surge. | [a lost data centre](bugs/mixed-faults-remain.md) |
 | area events | One of 150 ended while its source was on. In five, most members were not victims. A long one can lapse its mark with no change. A world with 45 unrelated spoofs a minute had one false event. | [simulated sources](spells-and-events.md) |
 | fewer clean | From a cold start with no clocks, the share of `clean` fell from 70.0 to 66.1%. | `no-clocks-untrained`, seed 0, against d751e578 |
+| spells | During an upgrade, 11 jams that went on showed briefly as `unheard`. Spells that begin under the old release may be missing afterwards. | an independent test of upgrades |
