@@ -9,6 +9,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
 - [dragged-teacher-convicts](dragged-teacher-convicts.md): At a cold start, a dragged aircraft teaches the clocks, which then convict an honest one
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
+- [echoes-delay-drags](echoes-delay-drags.md): A thinly heard drag is alerted later, where no bearing is known to be free of echoes
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [faint-sources-share-event](faint-sources-share-event.md): Two faint sources that come on together can share an event
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
@@ -48,6 +49,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
 - [unseen-step-passes-for-proof](unseen-step-passes-for-proof.md): Counters that step unseen in a queue can give a false `sent`
 - [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
+- [young-zeros-judge-twice](young-zeros-judge-twice.md): At `growth`, two slow feeds gave a message a second `seq`
 
 ## Limits
 

@@ -1,6 +1,6 @@
 # Honest aircraft are alerted as drifting, where clocks are cheap or hearers few
 
-**Open.** Two remain in `thin-coasts`: echoes at two of five receivers (seed 202), and an echo beside bent clocks (seed 203). Neither has a test yet.
+**Open.** Two remain in `thin-coasts`: echoes at two of five receivers (seed 202), and an echo beside bent clocks (seed 203). Neither has a test yet. [One rule](echoes-delay-drags.md) against the first kind has a cost in alerts.
 
 Found by an independent test of detection: six unconfirmed incidents in 3,070 flight-hours, five of them "drifting, 700 m". Its worlds had slipping dongles, sites up to 500 m out, and some bearings 1 to 3 µs late.
 

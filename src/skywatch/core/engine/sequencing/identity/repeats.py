@@ -128,14 +128,19 @@ def assign(register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, t
 def prove(register: Register, aircraft: Aircraft, message: Message) -> None:
     """Once a copy has joined it, enter a message's proven time, which may show it to be new.
 
-    Most bytes are sent only once, so unless more are likely that takes two prompt counters.
+    Most bytes are sent only once, so unless more are likely that takes two prompt counters. They
+    must show the very next beat, or be later than any feed is slow, since a young zero can have its
+    feed's delay in it.
     """
     unshown, since, until = message.role == Role.UNSHOWN.value, message.since, proofs.until(message)
     if message.entered or not proofs.is_proven(message):
         return
-    if unshown and message.prompt_counters < 2 and not _are_likely(register, aircraft):
-        return
     apart_s = proofs.UNSEEN_STEP_S if unshown and message.counters < 2 else APART_S
+    if unshown and not _are_likely(register, aircraft):
+        if message.prompt_counters < 2:
+            return
+        if registers.is_clear(register, PROVEN, since - proofs.UNSEEN_STEP_S, since):
+            apart_s = SETTLE_S
     known = unshown and registers.may_be_unproven(register, since - apart_s)
     if known and message.counters < 2:
         return  # a second counter may yet tell them apart

@@ -1,0 +1,11 @@
+# At `growth`, two slow feeds gave a message a second `seq`
+
+**Open** where the hidden delay is about one beat. Found by `bench growth`, the first time that it ran on [counting and proof](../counting-and-proof.md): 71, 145 and 152 timed messages in three runs, where d751e578 had none. The worlds of mixed faults never showed it.
+
+**Likely cause.** Two prompt counters that agree on a later time show another sending, which is how a replay by new hearers gets judged. But at a start, slow feeds that are coupled only to each other get a level with their delay in it, so their copies seem prompt. We staged that, and did not read the zeros of a failing run. In a run at 15% of the size, all three cases were in the first four seconds, and about 1.2 s after the first verdict.
+
+**Fix.** Bytes that are not likely to be sent again must be later than any feed is slow, before times alone show a sending. A sooner repeat still gets its verdict as soon as one receiver hears both. That run then had none.
+
+**What is left.** That rule alone left a true repeat on the very next beat unjudged if only new receivers heard it, which three tests forbid. So the next beat is excepted, and a hidden delay of 0.25 to 0.7 s still gives a second `seq`. This is a special case, and should go: the root is that a small group's first level passes for proof. Untried: doubt such a level until the group has joined a larger one.
+
+**Test.** `test_two_slow_feeds_whose_young_zeros_hide_one_delay_add_no_verdict` in tests/core/engine/test_order.py.
