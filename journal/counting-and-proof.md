@@ -68,3 +68,17 @@ A mark holds 44 bits of a hash. With 32, a backlog at peak would have given a fa
 
 We expected to have to tell the engine when a log is stalled. It was enough to assume so always: a message with a counter may have arrived as soon as it was sent.
 We expected the staged crowd to count turns as ingest does. It counted them across other bytes too, which hid every lap from the rule on loops.
+
+## At `growth`
+
+`bench growth --set duration_s=90` ran in turn on d751e578 and 8fa6d651, on seeds 9501 to 9503, on a host of 32 cores that was at times short of them. All of that commit's changes count here, and not only this one.
+
+| | d751e578 | 8fa6d651 |
+| --- | --- | --- |
+| cores | 14.4, 15.2, 15.0 | 12.9, 15.9, 15.0 |
+| honest verdicts clean, % | 76, 81, 81 | 98, 87, 92 |
+| attacks alerted in 5 s, of 51 | 38, 36, 37 | 49, 37, 41 |
+| verdict p99, s | 2.3, 1.9, 1.8 | 1.5, 3.5, 2.0 |
+| messages judged twice | 0, 0, 0 | 71, 145, 152 |
+
+The last row is [a new bug](bugs/young-zeros-judge-twice.md), which no small world had shown. The calibrator still fills its core.

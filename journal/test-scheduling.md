@@ -35,3 +35,5 @@ No test's timing, workload or seed was changed.
 The first took 19 min 9 s, on a host where other work kept the load near 45: 1.5 minutes to compile, 7 for the tests without servers, and 10 for the rest, of which the schedules took 6.5.
 
 It showed one wrong guess. The schedules were confined to their 12 cores, where two of them compile. The upgrade's restart then took 24 s of the 28 that the schedule runs on for, so it saw one incident and needs over ten. Alone, the same tree restarted in 14 s and had 26. The schedules may now use any core, and the other tests still keep off their twelve.
+
+The second run took 17 min 2 s, again beside other work: 1.3 minutes to compile, 6.2 without servers, and 9 for the rest, of which the schedules took 4.7.

@@ -11,6 +11,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [echoes-delay-drags](echoes-delay-drags.md): A thinly heard drag is alerted later, where no bearing is known to be free of echoes
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
+- [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [faint-sources-share-event](faint-sources-share-event.md): Two faint sources that come on together can share an event
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
@@ -173,7 +174,6 @@ For each, a test stages two worlds that give the same bytes.
 - [event-lists-strangers](event-lists-strangers.md): An event's page listed every aircraft with no fix
 - [event-outlasts-its-incidents](event-outlasts-its-incidents.md): An event stayed open after its last incident had closed
 - [event-swallows-older-spoof](event-swallows-older-spoof.md): An event took in an older spoof
-- [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [evidence-crowd-all-fail](evidence-crowd-all-fail.md): Many evidence queries at once all failed, with the wrong cause
 - [evidence-cut-by-delay](evidence-cut-by-delay.md): Delayed verdicts were missing from evidence that said it was complete
 - [evidence-misses-delayed-spoof](evidence-misses-delayed-spoof.md): An incident that opened after a stall had evidence without its spoof

@@ -1,6 +1,8 @@
 # A new spoof vanished under an acknowledged event
 
-Found by an independent test of the console in a browser.
+**Open** again, since [events were rebuilt on spells](../spells-and-events.md). One attack may now have several manners, so the rules below that kept a different spoof out were deleted. An independent review of the tests showed that a lone spoof in an event's area often joins it with no new alarm. It still has its own incident and alerts. `test_a_different_spoof_in_an_events_area_raises_an_alarm` in tests/live/delivery/test_area_events.py is expected to fail in seven cases, of which d751e578 had a passing test for six. A member that is later sent elsewhere does not alarm by itself either.
+
+It was first found by an independent test of the console in a browser.
 
 **How it showed.** 25 s after a jam ended, an aircraft there was spoofed to another place. It had no card, and
 was listed as sent to a point 750 km from its claim.

@@ -17,4 +17,6 @@ We traced three of the first kind, and had wrongly suspected the ring of marks. 
 An independent test of a cluster that lost a data centre found no loss, second `seq`, wrong order or wrong `after_seq` in 52,122 messages. Four frames of repeated bytes had one verdict more than sendings.
 The one that was traced was a late verdict for a slow copy with no counter. And 25 `arrived` times were up to 5.2 s after a copy that a cut-off node probably held.
 
+An independent review of the tests ran the pinned worlds that the hundred seeds replaced. Four that d751e578 got right now have one or two breaches, and a fifth has three honest messages outvoted. They are kept as expected failures. Two more have times over 1 s out, which may be lawful `arrived` ones. The ceilings of the hundred seeds also let known breaches pass.
+
 Test: `test_two_sendings_in_one_burst_of_a_new_connection_get_two_verdicts` in tests/core/engine/test_mixed_remains.py is expected to fail.

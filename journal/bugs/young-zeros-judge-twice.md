@@ -6,6 +6,6 @@
 
 **Fix.** Bytes that are not likely to be sent again must be later than any feed is slow, before times alone show a sending. A sooner repeat still gets its verdict as soon as one receiver hears both. That run then had none.
 
-**What is left.** That rule alone left a true repeat on the very next beat unjudged if only new receivers heard it, which three tests forbid. So the next beat is excepted, and a hidden delay of 0.25 to 0.7 s still gives a second `seq`. This is a special case, and should go: the root is that a small group's first level passes for proof. Untried: doubt such a level until the group has joined a larger one.
+**What is left.** That rule alone left a true repeat on the very next beat unjudged if only new receivers heard it, which three tests forbid. So the next beat is excepted, and a hidden delay of 0.25 to 0.7 s still gives a second `seq`. A whole `growth` with it, seed 9502, had 11 of 266,184 timed messages judged twice, where it had 145. All were in the first six seconds of the cold start, so `bench growth` still exits 1. This is a special case, and should go: the root is that a small group's first level passes for proof. Untried: doubt such a level until the group has joined a larger one.
 
 **Test.** `test_two_slow_feeds_whose_young_zeros_hide_one_delay_add_no_verdict` in tests/core/engine/test_order.py.

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from skywatch.core.engine.judging.reasons import EVIDENCE, Reason
 from skywatch.core.engine.outcome import FIXED, Verdict
 from skywatch.formats.alerts import event_table
 from skywatch.formats.steps import Position
@@ -380,3 +381,33 @@ def test_a_spoof_that_outlives_its_event_stays_in_it_until_it_is_renewed(is_rene
     assert run.at(91) == [("ended", {"west": 2})]
     run.at(125, replace(ring(5, "updated")[0], renewed=BEGAN + 125.0 if is_renewed else None))
     assert (run.events()[-1] is None) == is_renewed
+
+
+@pytest.mark.xfail(reason="event-swallows-spoof", strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    ("sent", "frozen", "claim", "own", "after_s"),
+    [
+        pytest.param(lambda _: AIRPORT, False, EAST, {}, 2, id="in the same burst"),
+        pytest.param(lambda at: (at[0] + 0.03, at[1]), False, (50.08, 5), {}, 20, id="further"),
+        pytest.param(any_way, True, (50.05, 5), {}, 20, id="not frozen"),
+        pytest.param(any_way, True, EAST, {}, 60, id="far, in a frozen jam"),
+        pytest.param(any_way, False, (50.05, 5), {}, 60, id="no one manner"),
+        pytest.param(lambda _: AIRPORT, False, (None, None), {}, 25, id="undecoded"),
+        pytest.param(
+            lambda at: (at[0] + 0.05, at[1]),
+            False,
+            (50.06, 5),
+            {"true_radius_km": 0.1},
+            20,
+            id="only roughly alike",
+        ),
+    ],
+)
+def test_a_different_spoof_in_an_events_area_raises_an_alarm(sent, frozen, claim, own, after_s):
+    run, manner = Run(), {"evidence": EVIDENCE[Reason.FROZEN].finding} if frozen else {}
+    run.at(0, *(replace(each, **manner) for each in ring(12, "opened", at=sent)))
+    if after_s > 6:
+        run.at(6)
+    run.at(after_s, replace(change(99, "opened", WEST, at=claim), **own))
+    run.at(after_s + 10)
+    assert run.events()[-1] is None or run.described()[0].renewal
