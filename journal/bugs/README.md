@@ -48,6 +48,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [step-in-stall-says-sent](step-in-stall-says-sent.md): A counter that steps during a stall can give a wrong time with the basis `sent`
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
+- [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
 - [unseen-step-passes-for-proof](unseen-step-passes-for-proof.md): Counters that step unseen in a queue can give a false `sent`
 - [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 - [young-zeros-judge-twice](young-zeros-judge-twice.md): At `growth`, two slow feeds gave a message a second `seq`
@@ -66,7 +67,6 @@ For each, a test stages two worlds that give the same bytes.
 - [small-source-under-way](small-source-under-way.md): A small source that is never seen to come on gets its event late, or none
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
 - [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
-- [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
 
 ## Cured, or stated in the manual as a limit
 

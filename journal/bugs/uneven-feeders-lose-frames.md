@@ -1,6 +1,6 @@
 # With uneven feeders, a few receptions went unrecorded as data centres failed
 
-**Limit.** A limit of plain Beast: every loss that has been traced was inside the feeder, or in a crashed node's last second. The first records are gone. Of [eight clusters at peak](../failing-over-far-apart.md#the-second-eighteen), five ran with `--uneven`. The other three lost nothing that was written, but one had a case of the second row.
+**Open.** Every loss that has been traced was inside the feeder, or in a crashed node's last second. The first records are gone. Of [eight clusters at peak](../failing-over-far-apart.md#the-second-eighteen), five ran with `--uneven`. The other three lost nothing that was written, but one had a case of the second row.
 
 | what | when |
 | --- | --- |
@@ -51,3 +51,5 @@ With two like connections, three such faults on seed 4101 left none of 2,558,308
 The uneven run also showed how frames can go to neither connection with no fault of the cluster: the rig's own feeder had no processor for 4 s, and then wrote 6 s of frames in one. A burst like that can fill both sockets.
 
 Tests: `test_all_that_a_feeders_full_socket_took_is_recorded` in tests/live/ingest/test_farewells.py. The two-connection schedule of tests/faults/test_schedules.py has uneven feeders, but its world is small.
+
+An independent review of the tests showed that this is not a proven limit, so its expected failure in tests/live/ingest/test_farewells.py stays. No test stages two worlds, and the size of the server's receive buffer is ours to choose. It also notes that the rig's excuse for a socket that fills after a repair has no bound in time.

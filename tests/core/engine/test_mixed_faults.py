@@ -33,6 +33,8 @@ def test_mixed_faults_break_no_more_promises_than_they_did(first):
     seeds = range(first, first + WORLDS_A_TEST)
     found = sum((Counter(count(draw(seed), WRONG)) for seed in seeds), Counter())
     assert not found - Counter(CEILINGS.get(first, {}))
+    if found:
+        pytest.xfail(f"mixed-faults-remain: {dict(found)}")
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])

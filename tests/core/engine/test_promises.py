@@ -108,7 +108,8 @@ def test_every_message_gets_one_verdict_in_a_lawful_order(world, fault, both):
         assert numbered < judged - 100
         if world.frames["clock"].any() or fault is cut_off:
             assert db.sql(TOLD).fetchall()[0][0] > 0.8
-    only_bounds = " and time_basis = 'arrived'" * world.has_sick_clocks  # see the next test
+    is_known = world.has_sick_clocks and fault is frozen and not both  # see the next test
+    only_bounds = " and time_basis = 'arrived'" * is_known
     assert not db.sql(EARLY + only_bounds).fetchall()
 
 

@@ -146,3 +146,13 @@ async def test_all_that_a_feeders_full_socket_took_is_recorded(fault, monkeypatc
             whole = sum(end <= len(taken) for end in accumulate(map(len, heard)))
             await until(lambda: len(rig.serials(0)) >= whole)
     assert sorted(rig.serials(0)) == [*range(whole)] and 0 < whole < len(heard)
+
+
+@pytest.mark.xfail(reason="uneven-feeders-lose-frames", strict=True, raises=TimeoutError)
+async def test_a_frozen_nodes_kernel_takes_two_minutes_of_a_busy_feeder():
+    async with Rig() as rig:
+        with socket.create_connection(("127.0.0.1", rig.specs[0].ports["feed"]), 2) as feeder:
+            feeder.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, readsb.SEND_BUFFER_BYTES)
+            feeder.sendall(hello(uuid_of("r0")))
+            await until(lambda: rig.nodes[0].facts.get("feeders"))
+            feeder.sendall(bytes(120 * 8000))  # the node shares this thread
