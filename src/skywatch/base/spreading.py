@@ -10,6 +10,11 @@ FEWEST_PLACES: Final = 3
 _T = TypeVar("_T")
 
 
+def majority(count: int) -> int:
+    """The fewest of so many that are more than half."""
+    return count // 2 + 1
+
+
 def interleaved(items: Iterable[_T], place_of: Callable[[_T], str]) -> list[_T]:
     """The first of each place, then the second of each, and so on, but otherwise in order.
 

@@ -59,6 +59,7 @@ class Access(NamedTuple):
     tls: Tls | None = None
     listen: str = "127.0.0.1"  # the address that this machine's server binds
     keys: tuple[str, ...] = ()  # if any, only certificates with these keys are let in
+    replicas: int = REPLICAS  # of a new lane. One that is being moved or resized has another number
 
     def passwords(self) -> list[str]:
         """As they are now, the one to use first. There are two while they are rotated."""
