@@ -81,3 +81,12 @@ def test_a_radarcapes_repeat_is_counted_though_a_first_burst_hides_the_format_of
     frames["data"] = list(position(1, 7))
     flags = take_all(frames, turns=True).receptions["flags"]
     assert (flags // TURN + 1).tolist() == [1, 2] and not np.any(flags & HEARSAY)
+
+
+@pytest.mark.parametrize(("apart_s", "echo"), [(0.5, False), (1e-4, True)])
+def test_a_counter_whose_rate_is_doubted_still_tells_a_bursts_repeat_from_an_echo(apart_s, echo):
+    heard = START + np.append(np.arange(400) / 20, 19.95 + apart_s)
+    frames = frames_of(np.minimum(heard, heard[-2]), counter(heard, ppm=1e6))
+    frames["data"][-1] = frames["data"][-2]
+    flags = take_all(frames, turns=True).receptions["flags"].tolist()[-1]
+    assert flags & ~BACKLOG == (HEARSAY if echo else TURN)

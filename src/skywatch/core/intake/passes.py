@@ -202,9 +202,8 @@ def _count(frame: Record, feed: Record, sighting: Record, reading_s: float) -> i
     if is_marker(frame.clock):
         return 0
     body = big_endian(frame.data, 4, 11)
-    believed_s = math.nan if feed.rate.wrong or feed.drift.wrong else reading_s
     is_next = feed.seen.address == sighting.key & 0xFFFFFF
-    return repeats.count(sighting.last, feed, frame, body, believed_s, is_next)
+    return repeats.count(sighting.last, feed, frame, body, reading_s, is_next)
 
 
 @kernel

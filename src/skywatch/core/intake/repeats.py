@@ -59,6 +59,8 @@ def count(
         waited_s, step_s = time - last.time, reading_s - last.reading_s
         misread = not feed.rate.proven and could_be_gps(frame.clock)
         counted = abs(step_s) < (waited_s + _LONGEST_BURST_S) * (_GPS_RATE if misread else 1.0)
+        if feed.rate.wrong or feed.drift.wrong:  # a queue gives that too, so a long step counts
+            counted &= step_s >= SAME_S
         if last.connection != feed.connections:  # it may be sending the same frames again
             turn += last.turn * (counted and step_s >= SAME_S)
         elif counted:
