@@ -71,7 +71,8 @@ RADIO = np.dtype(
         ("delay_spread_s", "f4"),  # one sigma of that; infinite until it is learned
         ("gain_db", "f4"),  # dBFS of an average transponder 100 km away; NaN until it is learned
         ("slope_db", "f4"),  # how much weaker at ten times the range
-        ("state", "i4"),  # wide enough to leave no padding, whose stray bytes would be hashed
+        ("state", "i2"),  # these two leave no padding, whose stray bytes would be hashed
+        ("young", "i2"),  # rounds for which its zero has yet to hold in a wide group
         ("behind_s", "f4"),  # the age of its copies, if they keep coming after their messages close
     ],
     align=True,
@@ -102,6 +103,7 @@ def remap(radios: Array, old_rows: Array) -> Array:
     carried["delay_s"], carried["delay_spread_s"] = 0.0, np.inf  # a feed may take another route now
     carried["floor"], carried["connection"] = np.nan, ANY_CONNECTION
     carried[["behind_s", "zero", "zero_since", "zero_ends", "doubted_until", "queued"]] = 0
+    carried["young"] = 0
     return carried
 
 

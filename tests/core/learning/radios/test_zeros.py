@@ -205,3 +205,13 @@ def test_zeros_from_before_a_restart_of_every_counter_put_nobody_behind(moved_s)
     crowd.radios["zero"][len(moved_s) :] = 0
     crowd.zeros = Zeros(crowd.radios)
     assert crowd.hears(5, zeros=restarted).has(restarted) and not crowd.radios["queued"].any()
+
+
+def test_a_few_feeds_that_may_share_a_delay_stay_young_until_they_have_joined_the_crowd():
+    late_s = only([0, 1], 0.5)
+    crowd = Crowd().hears(5, late_s, apart=[0, 1])
+    assert crowd.radios["young"].all()
+    assert crowd.hears(60, late_s, apart=[0, 1]).has(ZEROS + late_s)
+    assert np.flatnonzero(crowd.radios["young"]).tolist() == [0, 1]
+    assert crowd.hears(5, late_s).has(ZEROS) and crowd.radios["young"][:2].all()
+    assert not crowd.hears(10, late_s).radios["young"].any()

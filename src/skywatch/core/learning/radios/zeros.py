@@ -9,7 +9,9 @@ then finds its *level*, which places all its zeros:
 2. The level is the median, or the earliest on which several members' arrivals agree if that is
    earlier. So no redial, move or queue loses a zero.
 
-No zero is better than a wrong one, so a group of slow feeds alone gets no first level.
+No zero is better than a wrong one, so a group of slow feeds alone gets no first level. But a few
+feeds can share a delay that nothing has shown yet. So a zero is *young*, and shows no repeat, until
+it has held for a while in a *wide* group: one of many counters, or of most that are heard.
 
 Only this lets a level rise faster than crystals drift: a whole group has stood just as far behind
 for minutes. That is likelier a leap of the server's clock than a queue, but it may be either. So
@@ -29,6 +31,7 @@ from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import RECEPTION
 from skywatch.core.learning.radios import behind, couplings
 from skywatch.core.learning.radios.couplings import DRIFT, NEAR_S, SAME_ZERO_S
+from skywatch.core.model.paths import SAME_FLOOR_S
 from skywatch.core.model.radios import is_set_aside
 
 _FRESH_RISE: Final = 0.02  # each second, by which a bound from recent arrivals forgets older ones
@@ -37,6 +40,7 @@ _FEWEST_BOUNDS, _ONE_MORE_IN = 3, 32  # so that a few forgers cannot make a larg
 _STANDS_S, _DOUBTED_S = 120.0, 3600.0
 _KEPT_S, _STEP_S = 300, 64
 _QUEUE_S, _QUEUE_HELD_S = 1.0, 10.0
+_WIDE, _YOUNG_ROUNDS = 16, 10
 
 _ZERO: Final = np.dtype(
     [
@@ -292,7 +296,9 @@ def _enough(members: int) -> int:
 
 @kernel
 def _publish(counters: Array, zeros: Array, radios: Array, now: float, paths: Array) -> int:
-    count = 0
+    count = heard = 0
+    for counter in counters:
+        heard += counter.last.seen > now - _BELIES_S
     for row, zero in enumerate(zeros):
         counter, radio, copy = counters[row], radios[row], counters[row].proven
         if radio.behind_s:
@@ -301,6 +307,9 @@ def _publish(counters: Array, zeros: Array, radios: Array, now: float, paths: Ar
             radio.zero = radio.zero_since = radio.zero_ends = radio.queued = 0
             radio.doubted_until = (zero.slow_at + _KEPT_S) * bool(zero.former and zero.slow_at)
         if zero.dated:
+            radio.young -= radio.young > 0 and zeros[zero.root].size >= min(_WIDE, heard // 2 + 1)
+            if abs(zero.zero - FASTEST_S - radio.zero) > SAME_FLOOR_S:
+                radio.young = _YOUNG_ROUNDS
             radio.zero, radio.zero_since = zero.zero - FASTEST_S, counter.upset_at
             radio.zero_ends = math.ceil((now + _KEPT_S) / _STEP_S) * _STEP_S
         if zero.dated and copy.held and not counter.misses and copy.seen > now - LIVE_S:
