@@ -17,6 +17,8 @@ SHARE_OF: Final = "share_of_layout"
 """A fact of an archiver: the version of the layout under which it holds its whole share, or 0."""
 FAILED_DISK: Final = "its disk has failed"
 """The problem of a machine whose storage cannot write, though not for lack of room."""
+UNFIT: Final = "unfit"
+"""A fact of a keeper, while its machine is full, slow or half dead: which of those, in words."""
 FROZEN: Final = "frozen"
 """The problem of a node whose process has been stopped by a signal."""
 

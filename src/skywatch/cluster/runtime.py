@@ -118,6 +118,7 @@ async def _main(config: Config, spec: NodeSpec) -> None:
     if spec.role is Role.STORAGE:
         assert data_dir
         _log.info("loaded")
+        write_as(config.layout)
         await storage.serve(access_of(config), spec.machine, data_dir, find_server(config.folder))
     else:
         await run_node(config, spec)

@@ -41,15 +41,20 @@ class Connection(Client):
 
 @asynccontextmanager
 async def connection(
-    access: Access, server: Server, account: str, broken: asyncio.Event | None = None
+    access: Access,
+    server: Server,
+    account: str,
+    broken: asyncio.Event | None = None,
+    name: str | None = None,
 ) -> AsyncIterator[Connection]:
-    """Sets `broken` when the server closes it."""
+    """Sets `broken` when the server closes it. The server remembers it by `name`."""
     client = Connection(broken or asyncio.Event())
     try:
         with cancellable():
             password = access.passwords()[0]
             await client.connect(
                 f"nats://{address(server.host, server.port)}",
+                name=name,
                 user=user_of(account, password),
                 password=password,
                 tls=access.tls.client_context() if access.tls else None,
