@@ -45,8 +45,11 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
         if spec.role is Role.KEEPER:  # after a power cut, the registry too waits for an election
             tasks.create_task(hurry_elections(store.links, spec.machine))
             tasks.create_task(leap_past_absentees(store.links, spec.machine))
-        registry = await StoredRegistry.open(store)
-        await registry.read_through(1)
+        if hasattr(role, "open_registry"):  # an ingest node starts even if no server answers
+            registry = await role.open_registry(store, config, spec)
+        else:
+            registry = await StoredRegistry.open(store)
+            await registry.read_through(1)
         way, clock = RightOfWay.on_machine(config.folder), Clock(config.folder)
         node = Node(config, spec, store, registry, _log, clock.now, way=way)
         _follow_layout(node)
