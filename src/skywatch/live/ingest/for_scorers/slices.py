@@ -179,7 +179,7 @@ async def follow_slices(
 
     async def left_behind() -> _Answer | None:
         """The last few entries of a writer that has fallen silent. One whose answers are only slow
-        still has a pulse, however late that comes."""
+        still has a pulse, however late that comes. None if there are more than a few."""
         async with store.bus.subscribe(_pulse_of(ingest)) as pulses:
             with suppress(TimeoutError):
                 while True:
@@ -190,7 +190,7 @@ async def follow_slices(
                 async with asyncio.timeout(_PULSE_S):
                     while len(left) < _MOST_LEFT:
                         left.append((await anext(entries)).data)
-        return _Answer(machine, left)
+        return _Answer(machine, left) if len(left) < _MOST_LEFT else None
 
     async def fetch() -> _Answer | None:
         """A probe's answer queues behind the slices. If it comes alone, they were lost."""
