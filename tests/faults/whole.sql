@@ -28,11 +28,13 @@ select 'no fault', 0, 0, false, true, 0;
 
 -- What a feeder wrote from `unsafe` on may be lost: it was the last second before its ingest node
 -- crashed, or it never left the feeder, whose socket filled behind a write made while that node was being harmed.
+-- It must have filled by 20 s after the repair, from when every promise holds again.
 -- What it wrote from `unacknowledged` on had not reached the node's kernel when the connection closed.
 create table links as
 with stuck as (
     select *, exists (from faults where address in sick and (
-        stuck_since between began and ended or (stuck_since > ended and unacknowledged_since between began and ended)
+        stuck_since between began and ended
+        or (stuck_since between ended and ended + 20 and unacknowledged_since between began and ended)
     )) as harmed
     from connections
 )
