@@ -30,7 +30,7 @@ BUGS = {
         "crash-two-replicas",
         "live/ingest/recording/recorder.py",
         "batch = parcel.batch or await asyncio.to_thread(self._holding.read, number)",
-        "batch = parcel.batch if parcel.is_fresh(self.through) else empty_batch()",
+        "batch = parcel.batch if parcel.is_fresh(self.through) else None",
     ),
     "export keeps both connections' rows": Bug(
         "recorded once",

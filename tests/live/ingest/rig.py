@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import tempfile
-import time
 from pathlib import Path
 from unittest import mock
 
@@ -16,9 +15,11 @@ from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change, Receiver, Registry, uuid_digest
 from skywatch.core.intake.records import RECEPTION
 from skywatch.formats.receptions import decode_batch, decode_header
+from skywatch.live.ingest import ending
 from skywatch.live.ingest import node as ingest
 from skywatch.testbed.storage.servers import free_ports
 from tests.core.intake.streams import hello
+from tests.live.ingest.virtual_time import now
 from tests.storage.log.fake import World
 from tests.support.cluster import uuid_of
 
@@ -92,7 +93,7 @@ class Rig:
     async def crash(self, index):
         """Whatever the node has not committed is gone."""
         self.nodes[index].store.dead = True
-        with mock.patch.object(ingest, "STOP_S", 0):
+        with mock.patch.object(ending, "STOP_S", 0):
             await self.stop(index)
 
     async def connect(self, receiver=None, index=0):
@@ -115,4 +116,4 @@ class Rig:
         return (receptions["body"][receptions["receiver"] == receiver] & 0xFFFFFFFF).tolist()
 
     def _now(self):
-        return time.time() + self.clock_error_s
+        return now() + self.clock_error_s

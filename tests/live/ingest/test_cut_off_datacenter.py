@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 
 import pytest
 
@@ -13,6 +12,7 @@ from skywatch.live.ingest.stance import HOPELESS_TICKS
 from skywatch_feed.wire import Hello, Piece, Welcome, encode, receive
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import closed, messages
+from tests.live.ingest.virtual_time import now, virtual
 from tests.support.cluster import uuid_of
 
 
@@ -23,6 +23,7 @@ async def relay(rig):
     return reader, writer
 
 
+@virtual
 async def test_it_takes_plain_beast_onto_its_disk_and_records_it_after_a_crash():
     async with Rig(datacenters="xyz") as rig:
         reader, writer = await rig.connect("r0")
@@ -41,6 +42,7 @@ async def test_it_takes_plain_beast_onto_its_disk_and_records_it_after_a_crash()
         await until(lambda: rig.serials(0) == rig.serials(1) == list(range(10)))
 
 
+@virtual
 async def test_it_sends_relays_on_until_it_is_back():
     async with Rig(datacenters="xyz") as rig:
         reader, _writer = await relay(rig)
@@ -57,6 +59,7 @@ async def test_it_sends_relays_on_until_it_is_back():
                     again = await relay(rig)
 
 
+@virtual
 async def test_the_time_that_it_was_cut_off_is_no_reason_to_send_feeders_away(monkeypatch):
     monkeypatch.setattr(peers.Peers, "most_steady_ticks", 0)
     async with Rig(datacenters="xyz") as rig:
@@ -70,6 +73,7 @@ async def test_the_time_that_it_was_cut_off_is_no_reason_to_send_feeders_away(mo
 
 
 @pytest.mark.parametrize("is_alone", [False, True])
+@virtual
 async def test_a_machine_that_could_be_healed_keeps_its_feeders_and_takes_no_more(is_alone):
     async with Rig(machines="abcd", datacenters="xyzx") as rig:
         reader, writer = await rig.connect("r0")
@@ -84,6 +88,7 @@ async def test_a_machine_that_could_be_healed_keeps_its_feeders_and_takes_no_mor
         rig.world.cuts.clear()
 
 
+@virtual
 async def test_its_log_says_that_more_is_to_come_until_a_relay_that_it_sent_on_is_back():
     async with Rig(datacenters="xyz") as rig:
         reader, _writer = await relay(rig)
@@ -91,7 +96,7 @@ async def test_its_log_says_that_more_is_to_come_until_a_relay_that_it_sent_on_i
         await closed(reader)
         await asyncio.sleep(1)
         rig.world.cuts.clear()
-        repaired = time.time()
+        repaired = now()
         await until(lambda: any(each.through > repaired + 2 for each in rig.headers()), 10)
         assert rig.headers()[-1].backlog
         _, writer = await relay(rig)

@@ -11,9 +11,9 @@ import pytest
 
 from skywatch.core.intake.records import BACKLOG
 from skywatch.live.ingest import node as ingest
-from skywatch.live.ingest.recording import recorder as recording
+from skywatch.live.ingest.recording import parcels as recording
 from skywatch.live.ingest.recording.holding import Holding
-from skywatch.live.ingest.recording.recorder import LostError
+from skywatch.live.ingest.recording.parcels import LostError
 from skywatch.live.ingest.recording.reserve import RESERVE_BYTES
 from tests.feed.test_feeder import feeding
 from tests.live.ingest.rig import Rig, until
@@ -90,7 +90,7 @@ async def test_a_damaged_parcel_is_recorded_from_memory_or_never_counts_as_recor
 
 async def test_a_feeder_sends_again_what_the_disk_lost_and_an_alarm_tells(tmp_path, monkeypatch):
     monkeypatch.setattr(recording, "KEPT_IN_MEMORY", 0)
-    monkeypatch.setattr(recording._Parcel, "is_fresh", lambda *_: False)
+    monkeypatch.setattr(recording.Parcel, "is_fresh", lambda *_: False)
     commit, let_through = ingest._Ingest._commit, asyncio.Event()
 
     async def slowly(*arguments):

@@ -9,17 +9,19 @@ from msgspec.structs import replace
 from skywatch.cluster.health import DRAINED
 from skywatch.cluster.registry import Change
 from skywatch.cluster.supervision.processes import INGEST_GRACE_S
+from skywatch.live.ingest import ending
 from skywatch.live.ingest import node as ingest
-from skywatch.live.ingest.recording import recorder
+from skywatch.live.ingest.recording import parcels
 from skywatch.live.ingest.recording.holding import Holding
 from tests.core.intake.streams import beast
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import messages
+from tests.live.ingest.virtual_time import virtual
 
 
 def test_the_supervisor_outwaits_the_longest_stop():
-    assert ingest.STOP_READING_S + ingest.LAST_COMMIT_TICKS * ingest.TICK_S < ingest.STOP_S
-    assert ingest.STOP_S < 0.7 * INGEST_GRACE_S
+    assert ending.STOP_READING_S + ending.LAST_COMMIT_TICKS * ingest.TICK_S < ending.STOP_S
+    assert ending.STOP_S < 0.7 * INGEST_GRACE_S
 
 
 async def test_a_stop_reads_a_backlog_that_the_usual_rate_would_take_a_minute_over():
@@ -32,8 +34,9 @@ async def test_a_stop_reads_a_backlog_that_the_usual_rate_would_take_a_minute_ov
     assert rig.serials(0) == [7]
 
 
+@virtual
 async def test_a_stop_waits_for_a_backlog_that_never_fills_the_socket(monkeypatch):
-    monkeypatch.setattr(ingest, "STOP_TICKS", 5)
+    monkeypatch.setattr(ending, "STOP_TICKS", 5)
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
         await until(lambda: rig.nodes[0].facts.get("feeders"))
@@ -46,12 +49,13 @@ async def test_a_stop_waits_for_a_backlog_that_never_fills_the_socket(monkeypatc
     assert rig.serials(0) == list(range(30))
 
 
+@virtual
 async def test_a_stop_waits_while_neither_the_log_nor_the_disk_has_what_was_read(monkeypatch):
     def refuse(*_):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     monkeypatch.setattr(Holding, "hold", refuse)
-    monkeypatch.setattr(ingest, "LAST_COMMIT_TICKS", 1)
+    monkeypatch.setattr(ending, "LAST_COMMIT_TICKS", 1)
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
         await until(lambda: rig.nodes[0].facts.get("feeders"))
@@ -68,7 +72,7 @@ async def test_a_stop_waits_while_neither_the_log_nor_the_disk_has_what_was_read
 @pytest.fixture
 async def backlogged(monkeypatch):
     """Its node has read 8,000 receptions, and records a few of them in each tick."""
-    monkeypatch.setattr(recorder, "OLD_RECEPTIONS", 100)
+    monkeypatch.setattr(parcels, "OLD_RECEPTIONS", 100)
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
         writer.write(messages(range(8000)))

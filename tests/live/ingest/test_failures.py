@@ -4,7 +4,6 @@ import asyncio
 import errno
 import itertools
 import socket
-import time
 from unittest import mock
 
 import pytest
@@ -12,6 +11,7 @@ from msgspec.structs import replace
 
 from skywatch.cluster.config import Lost
 from skywatch.cluster.registry import Change
+from skywatch.live.ingest import ending
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.connections import acceptor
 from skywatch.live.ingest.recording.holding import Holding
@@ -19,6 +19,7 @@ from skywatch.storage.log import Fenced
 from tests.core.intake.streams import beast, hello
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import assert_chained, closed, messages
+from tests.live.ingest.virtual_time import freeze, virtual
 from tests.support.cluster import uuid_of
 
 
@@ -28,6 +29,7 @@ async def depose(rig):
 
 
 @pytest.mark.parametrize("learns", ["at once", "by asking", "only after the return"])
+@virtual
 async def test_a_healed_machines_node_keeps_its_feeders_until_it_has_its_log_back(learns):
     async with Rig() as rig:
         layout = rig.config.layout
@@ -54,6 +56,7 @@ async def test_a_healed_machines_node_keeps_its_feeders_until_it_has_its_log_bac
 
 
 @pytest.mark.parametrize("is_told_to_stop", [False, True])
+@virtual
 async def test_a_deposed_node_holds_all_that_its_sockets_took_in_its_pause(is_told_to_stop):
     async with Rig() as rig:
         address = "127.0.0.1", rig.specs[0].ports["feed"]
@@ -64,7 +67,7 @@ async def test_a_deposed_node_holds_all_that_its_sockets_took_in_its_pause(is_to
             old.sendall(messages(range(100)))
             with socket.create_connection(address) as new:
                 new.sendall(hello(uuid_of("r1")) + messages(range(100)))
-            time.sleep(3)
+            freeze(3)
             ended = asyncio.create_task(rig.stop() if is_told_to_stop else rig.failure())
             await asyncio.sleep(1)
             old.sendall(messages([100]))  # its kernel had yet to resend this
@@ -76,6 +79,7 @@ async def test_a_deposed_node_holds_all_that_its_sockets_took_in_its_pause(is_to
 
 
 @pytest.mark.parametrize("failing", ["_report", "_note_facts"])
+@virtual
 async def test_any_error_ends_a_node_only_after_its_feeders_have_left(failing):
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
@@ -91,6 +95,7 @@ async def test_any_error_ends_a_node_only_after_its_feeders_have_left(failing):
         await until(lambda: rig.serials(0) == [0, 1], timeout_s=20)
 
 
+@virtual
 async def test_a_node_that_can_read_no_more_still_holds_what_it_has_read():
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
@@ -103,8 +108,9 @@ async def test_a_node_that_can_read_no_more_still_holds_what_it_has_read():
         await until(lambda: rig.serials(0) == [0], timeout_s=20)
 
 
+@virtual
 async def test_a_deposed_node_does_not_end_while_its_disk_refuses(monkeypatch):
-    monkeypatch.setattr(ingest, "STOP_S", 0)
+    monkeypatch.setattr(ending, "STOP_S", 0)
     async with Rig() as rig:
         with mock.patch.object(Holding, "hold", side_effect=OSError(errno.EIO, "failed")):
             reader, writer = await rig.connect("r0")
@@ -120,8 +126,9 @@ async def test_a_deposed_node_does_not_end_while_its_disk_refuses(monkeypatch):
         await until(lambda: rig.serials(0) == [0], timeout_s=20)
 
 
+@virtual
 async def test_a_stop_waits_for_a_connection_that_it_cannot_yet_accept(monkeypatch):
-    monkeypatch.setattr(ingest, "STOP_TICKS", 1)
+    monkeypatch.setattr(ending, "STOP_TICKS", 1)
     async with Rig() as rig:
         with mock.patch.object(
             acceptor, "_require_spare_files", side_effect=OSError(errno.EMFILE, "")
@@ -135,9 +142,10 @@ async def test_a_stop_waits_for_a_connection_that_it_cannot_yet_accept(monkeypat
     assert rig.serials(0) == [0]
 
 
+@virtual
 async def test_a_stop_reads_a_backlog_for_most_of_the_supervisors_patience(monkeypatch):
     monkeypatch.setattr(ingest, "TICK_S", 0.05)
-    monkeypatch.setattr(ingest, "STOP_TICKS", 60)
+    monkeypatch.setattr(ending, "STOP_TICKS", 60)
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
         await until(lambda: rig.nodes[0].facts.get("feeders"))

@@ -17,6 +17,7 @@ from skywatch.testbed.simulator import readsb
 from tests.core.intake.streams import hello
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import cut_off, messages
+from tests.live.ingest.virtual_time import virtual
 from tests.support.cluster import uuid_of
 
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
@@ -37,6 +38,7 @@ def cut(link, over_bytes=0):
     link.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
 
 
+@virtual
 async def test_an_only_plain_connection_loses_nothing_to_a_cut():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
@@ -67,6 +69,7 @@ async def test_a_busy_feeder_is_left_to_deliver_after_a_cut():
 
 
 @pytest.mark.parametrize(("nodes", "stalled"), [((0, 0), 0), ((0, 0), 1), ((0, 2), 0)])
+@virtual
 async def test_a_pair_is_parted_only_once_neither_is_stalled(nodes, stalled, monkeypatch):
     monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
     async with Rig(nodes=3, machines="aba") as rig, asyncio.timeout(60):
@@ -84,6 +87,7 @@ async def test_a_pair_is_parted_only_once_neither_is_stalled(nodes, stalled, mon
             writer.close()
 
 
+@virtual
 async def test_two_nodes_that_begin_to_refuse_together_leave_a_feeder_a_connection(monkeypatch):
     async with Rig(nodes=2) as rig:
         links = [await rig.connect("r0", index) for index in range(2)]
@@ -98,6 +102,7 @@ async def test_two_nodes_that_begin_to_refuse_together_leave_a_feeder_a_connecti
             writer.close()
 
 
+@virtual
 async def test_a_node_that_is_cut_off_and_full_sends_its_feeders_on(monkeypatch):
     async with Rig() as rig:
         reader, _writer = await rig.connect("r0")
@@ -146,13 +151,3 @@ async def test_all_that_a_feeders_full_socket_took_is_recorded(fault, monkeypatc
             whole = sum(end <= len(taken) for end in accumulate(map(len, heard)))
             await until(lambda: len(rig.serials(0)) >= whole)
     assert sorted(rig.serials(0)) == [*range(whole)] and 0 < whole < len(heard)
-
-
-@pytest.mark.xfail(reason="uneven-feeders-lose-frames", strict=True, raises=TimeoutError)
-async def test_a_frozen_nodes_kernel_takes_two_minutes_of_a_busy_feeder():
-    async with Rig() as rig:
-        with socket.create_connection(("127.0.0.1", rig.specs[0].ports["feed"]), 2) as feeder:
-            feeder.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, readsb.SEND_BUFFER_BYTES)
-            feeder.sendall(hello(uuid_of("r0")))
-            await until(lambda: rig.nodes[0].facts.get("feeders"))
-            feeder.sendall(bytes(120 * 8000))  # the node shares this thread

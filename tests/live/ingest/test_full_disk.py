@@ -9,12 +9,13 @@ import threading
 import pytest
 
 from skywatch.base import edition
-from skywatch.live.ingest.recording import holding, recorder, reserve
+from skywatch.live.ingest.recording import holding, parcels, reserve
 from skywatch.live.ingest.recording.holding import Holding
 from tests.core.intake.streams import hello
 from tests.live.ingest.rig import Rig, until
 from tests.live.ingest.test_node import closed, messages, stall_commits
 from tests.live.ingest.test_recorder import Log, batch_of
+from tests.live.ingest.virtual_time import virtual
 from tests.support.cluster import uuid_of
 
 
@@ -104,7 +105,7 @@ async def test_a_disk_that_hangs_makes_a_node_full_only_while_its_log_does_too(
     log, thawed = Log(), threading.Event()
     monkeypatch.setattr(Holding, "hold", lambda *_: thawed.wait())
     async with log.recorder(tmp_path) as recording:
-        for tick in range(recorder.HUNG_TICKS + 1):
+        for tick in range(parcels.HUNG_TICKS + 1):
             was_full = recording.is_full
             recording.add(batch_of([tick]), 100 + tick / 5, False)
             await asyncio.sleep(0)
@@ -116,8 +117,9 @@ async def test_a_disk_that_hangs_makes_a_node_full_only_while_its_log_does_too(
 
 
 @pytest.mark.parametrize("reads", [True, False])
+@virtual
 async def test_a_crash_loses_nothing_once_the_reserve_has_run_short(monkeypatch, reads):
-    monkeypatch.setattr(recorder, "PARTING_BYTES", reserve.RESERVE_BYTES - 2000)
+    monkeypatch.setattr(parcels, "PARTING_BYTES", reserve.RESERVE_BYTES - 2000)
     recovered, sent = stall_commits(monkeypatch), []
     async with Rig() as rig:
         node, address = rig.nodes[0], ("127.0.0.1", rig.specs[0].ports["feed"])
@@ -148,6 +150,7 @@ def not_open(feeder):
         return False
 
 
+@virtual
 async def test_a_node_whose_disk_refuses_has_feeders_only_while_its_log_takes_all(monkeypatch):
     monkeypatch.setattr(Holding, "hold", refuse)
     recovered = stall_commits(monkeypatch)

@@ -8,7 +8,7 @@ import pytest
 from skywatch.core.intake.records import BACKLOG, empty_batch
 from skywatch.formats.tick import Consumed
 from skywatch.live.ingest.for_scorers.headroom import LEAST_PACE, MOST_PACE, Headroom, Headway
-from skywatch.live.ingest.recording.recorder import OLD_RECEPTIONS
+from skywatch.live.ingest.recording.parcels import OLD_RECEPTIONS
 from skywatch.live.scoring.pacer import Pacer, Slice
 from skywatch.storage.log import Inbox, Message
 from tests.live.ingest.test_recorder import Log, batch_of

@@ -19,20 +19,21 @@ from skywatch.cluster import edits
 from skywatch.cluster.registry import Author, Change, Receiver, uuid_digest
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, YOUNG
 from skywatch.formats.receptions import decode_batch
+from skywatch.live.ingest import ending, stance
 from skywatch.live.ingest import node as ingest
-from skywatch.live.ingest import stance
 from skywatch.live.ingest.connections import acceptor, ports, sweep
 from skywatch.live.ingest.connections.connection import Connection
 from skywatch.live.ingest.connections.sweep import CONNECTIONS_PER_SENDER
 from skywatch.live.ingest.enquiry import HubState, ask_nodes, receivers_in
 from skywatch.live.ingest.for_scorers.slices import decode_watermark, subscribe_to_watermarks
 from skywatch.live.ingest.peers import reports as peers
-from skywatch.live.ingest.recording import recorder
+from skywatch.live.ingest.recording import parcels
 from skywatch.live.ingest.stance import Health
 from skywatch.testbed.simulator.beast import HEARTBEAT
 from skywatch_feed.wire import Hello, Piece, encode
 from tests.core.intake.streams import beast, hello, position, real_capture
 from tests.live.ingest.rig import Rig, until
+from tests.live.ingest.virtual_time import freeze, now, virtual
 from tests.support.cluster import uuid_of
 
 
@@ -63,7 +64,7 @@ async def cut_off(rig):
 async def send_away(rig, reader):
     """As a node does that is cut off, and has no more room."""
     await cut_off(rig)
-    with mock.patch.object(recorder.Recorder, "is_full", True):
+    with mock.patch.object(parcels.Parcels, "is_full", True):
         await closed(reader)
 
 
@@ -97,6 +98,7 @@ def assert_chained(rig):
         assert ids.tolist() == [header.first_id + i for i in range(header.count)]
 
 
+@virtual
 async def test_every_reception_is_recorded_once_in_order_however_the_bytes_arrive():
     async with Rig() as rig:
         _, writer = await rig.connect()
@@ -112,6 +114,7 @@ async def test_every_reception_is_recorded_once_in_order_however_the_bytes_arriv
     assert_chained(rig)
 
 
+@virtual
 async def test_only_the_first_second_of_a_connection_is_flagged_young():
     async with Rig() as rig:
         _, writer = await rig.connect()
@@ -124,6 +127,7 @@ async def test_only_the_first_second_of_a_connection_is_flagged_young():
     assert (rig.receptions()["flags"] & YOUNG).tolist() == [YOUNG, 0]
 
 
+@virtual
 async def test_the_real_capture_gives_all_its_positions():
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
@@ -142,6 +146,7 @@ async def test_the_real_capture_gives_all_its_positions():
         (b"\x1a\xe4half a uu", "no UUID"),
     ],
 )
+@virtual
 async def test_a_feeder_that_does_not_name_a_receiver_is_refused(greeting, reason, monkeypatch):
     monkeypatch.setattr(acceptor, "HANDSHAKE_S", 1.0)
     with structlog.testing.capture_logs() as lines:
@@ -155,6 +160,7 @@ async def test_a_feeder_that_does_not_name_a_receiver_is_refused(greeting, reaso
 
 
 @pytest.mark.parametrize("digest", [None, b"of a new UUID"])
+@virtual
 async def test_revoking_a_uuid_closes_its_connection_and_no_other(digest):
     async with Rig() as rig:
         (reader, _kept_open), (_, other) = await rig.connect("r0"), await rig.connect("r1")
@@ -180,6 +186,7 @@ def behind(name, serials):
 
 
 @pytest.mark.parametrize("route", ["beast", "relay", "behind a hub", "a whole hub"])
+@virtual
 async def test_what_a_paused_node_holds_of_a_revoked_feeder_is_recorded_and_not_judged(route):
     def sent(serial):
         if route == "relay":
@@ -203,7 +210,7 @@ async def test_what_a_paused_node_holds_of_a_revoked_feeder_is_recorded_and_not_
         )
         link.write(sent(2) + sent(3))
         other.write(messages([1]))
-        time.sleep(3)
+        freeze(3)
         await until(lambda: judged(rig, 1) == [1])
         await asyncio.sleep(1)
         link.write(sent(4))
@@ -242,6 +249,7 @@ async def test_a_feeder_that_came_to_a_paused_node_and_was_then_revoked_is_recor
 
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("sender", ["r0", "hub"])
+@virtual
 async def test_what_a_cut_off_node_reads_after_a_revocation_is_not_judged(sender, restarts):
     async def send(serial):
         held = len([*folder.glob("*.parcel")])
@@ -259,10 +267,10 @@ async def test_what_a_cut_off_node_reads_after_a_revocation_is_not_judged(sender
         await send(2)
         hub = edits.revoke_hubs(registry, ["north"])
         change = hub if sender == "hub" else edits.revoke_receivers(registry, ["r0"])
-        registry.unread.append(replace(change, author=Author(time.time(), "root")))
+        registry.unread.append(replace(change, author=Author(now(), "root")))
         await send(3)
         again = Change(receivers={0: registry.receivers[0]}, hubs=[registry.hubs["north"]])
-        registry.unread.append(replace(again, author=Author(time.time(), "root")))
+        registry.unread.append(replace(again, author=Author(now(), "root")))
         await send(4)
         if restarts:
             await rig.crash(0)
@@ -279,6 +287,7 @@ async def test_what_a_cut_off_node_reads_after_a_revocation_is_not_judged(sender
     )
 
 
+@virtual
 async def test_a_node_asks_the_registry_before_it_refuses_a_uuid():
     async with Rig() as rig:
         newcomer = Receiver("r8", 60, 25, 0, uuid_digest(uuid_of("r8")))
@@ -289,6 +298,7 @@ async def test_a_node_asks_the_registry_before_it_refuses_a_uuid():
         writer.close()
 
 
+@virtual
 async def test_with_no_majority_to_ask_an_unknown_uuid_keeps_its_connection_and_its_frames():
     async with Rig() as rig:
         newcomer = Receiver("r8", 60, 25, 0, uuid_digest(uuid_of("r8")))
@@ -311,6 +321,7 @@ async def test_with_no_majority_to_ask_an_unknown_uuid_keeps_its_connection_and_
 
 @pytest.mark.parametrize("sender", ["r8", "hub"])
 @pytest.mark.parametrize("end", [Rig.stop, Rig.crash])
+@virtual
 async def test_a_strangers_frames_outlive_its_node_while_there_is_no_majority(end, sender):
     async with Rig() as rig:
         folder, uuids = rig.nodes[0].data_dir, [uuid_of("r1"), uuid_of("r8")]
@@ -333,6 +344,7 @@ async def test_a_strangers_frames_outlive_its_node_while_there_is_no_majority(en
     assert rig.serials(8) == [1, 2]
 
 
+@virtual
 async def test_correcting_a_site_keeps_its_connection_and_loses_nothing():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
@@ -371,6 +383,7 @@ async def test_noise_floods_and_idle_connections_harm_no_other_feeder(monkeypatc
         b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c" + bytes([192, 0, 2, 7, 192, 0, 2, 1, 1, 2, 3, 4]),
     ],
 )
+@virtual
 async def test_a_proxy_header_is_required_when_configured_and_names_the_peer(header):
     with structlog.testing.capture_logs() as lines:
         async with Rig(proxy_protocol=True) as rig:
@@ -384,6 +397,7 @@ async def test_a_proxy_header_is_required_when_configured_and_names_the_peer(hea
     assert [line["peer"] for line in lines if "peer" in line] == ["127.0.0.1", "192.0.2.7"]
 
 
+@virtual
 async def test_cut_off_it_refuses_feeders_keeps_what_it_read_and_recovers():
     async with Rig() as rig:
         _reader, writer = await rig.connect("r0")
@@ -404,6 +418,7 @@ async def test_cut_off_it_refuses_feeders_keeps_what_it_read_and_recovers():
     assert_chained(rig)
 
 
+@virtual
 async def test_feeders_stay_and_lose_nothing_while_no_node_has_a_majority():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
@@ -434,7 +449,7 @@ async def test_after_a_cut_the_log_says_that_more_is_to_come_until_a_silenced_fe
         writer.write(messages([0]))
         await asyncio.sleep(8)
         rig.world.cuts.clear()
-        repaired = time.time()
+        repaired = now()
         await until(lambda: rig.headers()[-1].through > repaired + 1, timeout_s=20)
         assert rig.headers()[-1].backlog
         writer.write(messages([1]))
@@ -442,6 +457,7 @@ async def test_after_a_cut_the_log_says_that_more_is_to_come_until_a_silenced_fe
         writer.close()
 
 
+@virtual
 async def test_the_log_says_that_more_is_to_come_while_its_feeders_are_behind_a_queue():
     async with Rig() as rig:
         writers = [(await rig.connect(f"r{row}"))[1] for row in range(4)]
@@ -449,7 +465,7 @@ async def test_the_log_says_that_more_is_to_come_while_its_feeders_are_behind_a_
         async def send(lag_s, is_done):
             async with asyncio.timeout(30):
                 while not (rig.headers() and is_done()):
-                    clock = round((time.monotonic() - lag_s) * 12e6)
+                    clock = round((now() % 1e5 - lag_s) * 12e6)
                     for writer in writers:
                         writer.write(beast(position(0x4CA000 + clock % 100, clock % 2**32), clock))
                     await asyncio.sleep(0.05)
@@ -462,6 +478,7 @@ async def test_the_log_says_that_more_is_to_come_while_its_feeders_are_behind_a_
             writer.close()
 
 
+@virtual
 async def test_a_node_that_hears_no_other_machine_refuses_feeders_without_waiting(monkeypatch):
     monkeypatch.setattr(stance, "STALLED_TICKS", 10_000)
     async with Rig() as rig:
@@ -470,6 +487,7 @@ async def test_a_node_that_hears_no_other_machine_refuses_feeders_without_waitin
         rig.world.cuts.clear()
 
 
+@virtual
 async def test_a_feeder_that_ignores_being_sent_away_loses_nothing_once_the_node_recovers():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
@@ -497,6 +515,7 @@ async def test_a_feeder_that_only_writes_is_told_of_the_first_write_that_is_not_
     assert rig.serials(0) == written
 
 
+@virtual
 async def test_frames_that_the_network_held_past_the_farewell_are_recorded():
     async with Rig() as rig:
         reader, writer = await rig.connect("r0")
@@ -526,8 +545,9 @@ def test_a_backlog_is_read_at_once_from_what_was_saved_and_a_flood_is_held_to_it
     assert swept == [(3 * earned, True), (earned, True), (earned, True), (1, False)]
 
 
+@virtual
 async def test_a_backlog_is_read_to_its_end_though_the_farewell_is_over(monkeypatch):
-    monkeypatch.setattr(ingest, "STOP_TICKS", 5)
+    monkeypatch.setattr(ending, "STOP_TICKS", 5)
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
         await until(lambda: rig.nodes[0].facts.get("feeders"))
@@ -590,6 +610,7 @@ async def test_a_connection_that_stays_half_open_does_not_keep_a_port_shut(half_
         await until(lambda: rig.serials(1) == [1], timeout_s=20)
 
 
+@virtual
 async def test_a_machine_that_was_slow_rests_before_it_asks_for_feeders(monkeypatch):
     monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
     monkeypatch.setattr(stance, "RESTING_TICKS", 5)
@@ -606,6 +627,7 @@ async def test_a_machine_that_was_slow_rests_before_it_asks_for_feeders(monkeypa
     assert wants.count(False) >= 5
 
 
+@virtual
 async def test_a_node_with_no_ports_has_no_say_in_whether_the_others_keep_up(monkeypatch):
     monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
     rig = Rig(nodes=2)
@@ -616,6 +638,7 @@ async def test_a_node_with_no_ports_has_no_say_in_whether_the_others_keep_up(mon
 
 
 @pytest.mark.parametrize("other", ["idle", "restarted", "well"])
+@virtual
 async def test_a_backlog_is_recorded_in_order_unless_another_node_kept_up_meanwhile(
     other, monkeypatch
 ):
@@ -648,6 +671,7 @@ async def test_a_backlog_is_recorded_in_order_unless_another_node_kept_up_meanwh
     assert (rig.headers()[1].count < 20) == (other != "well")
 
 
+@virtual
 async def test_a_stalled_node_tells_shards_and_stays_in_order_for_as_long_as_they_wait(monkeypatch):
     monkeypatch.setattr(stance, "patience_after", lambda _outage_s: 600.0)
     recovered = stall_commits(monkeypatch)
@@ -663,6 +687,7 @@ async def test_a_stalled_node_tells_shards_and_stays_in_order_for_as_long_as_the
         writer.close()
 
 
+@virtual
 async def test_a_node_that_sends_its_feeders_on_loses_nothing_that_they_sent(monkeypatch):
     monkeypatch.setattr(peers, "SPARE_FEEDERS", 1)
     monkeypatch.setattr(
@@ -688,6 +713,7 @@ async def test_a_node_that_sends_its_feeders_on_loses_nothing_that_they_sent(mon
             task.cancel()
 
 
+@virtual
 async def test_two_connections_part_as_soon_as_the_other_node_is_back(monkeypatch):
     monkeypatch.setattr(stance, "RESTING_TICKS", 10_000)
     monkeypatch.setattr(peers, "SETTLED_REPORTS", 10_000)
@@ -702,6 +728,7 @@ async def test_two_connections_part_as_soon_as_the_other_node_is_back(monkeypatc
         await closed(older)
 
 
+@virtual
 async def test_two_connections_to_two_nodes_of_one_machine_are_parted():
     async with Rig(nodes=3, machines="aba") as rig:
         (reader, first), (_, second) = [await rig.connect("r0", index) for index in (0, 2)]
@@ -716,6 +743,7 @@ async def test_two_connections_to_two_nodes_of_one_machine_are_parted():
         second.close()
 
 
+@virtual
 async def test_a_feeder_that_names_itself_as_the_port_closes_loses_nothing():
     async with Rig() as rig:
         _, writer = await rig.connect()
@@ -725,6 +753,7 @@ async def test_a_feeder_that_names_itself_as_the_port_closes_loses_nothing():
         await until(lambda: rig.serials(1) == list(range(10)))
 
 
+@virtual
 async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothing(tmp_path):
     async with Rig() as rig:
         folder = rig.nodes[0].data_dir
@@ -752,6 +781,7 @@ async def test_a_crash_while_cut_off_loses_nothing_and_an_old_disk_repeats_nothi
     assert_chained(rig)
 
 
+@virtual
 async def test_a_stop_records_all_that_was_sent_and_a_restart_carries_on_the_ids():
     async with Rig() as rig:
         for first in (0, 2000):
@@ -763,6 +793,7 @@ async def test_a_stop_records_all_that_was_sent_and_a_restart_carries_on_the_ids
     assert_chained(rig)
 
 
+@virtual
 async def test_a_clock_that_steps_back_or_on_never_breaks_the_order_of_the_log(monkeypatch):
     recovered = stall_commits(monkeypatch)
     async with Rig(nodes=2) as rig:
@@ -795,6 +826,7 @@ async def test_after_its_clock_stood_still_the_log_waits_for_a_silenced_feeder_t
         writer.close()
 
 
+@virtual
 async def test_an_idle_node_writes_nothing():
     async with Rig() as rig:
         _, writer = await rig.connect("r0")
@@ -804,6 +836,7 @@ async def test_an_idle_node_writes_nothing():
     assert rig.headers() == []
 
 
+@virtual
 async def test_a_receivers_connections_are_all_recorded_and_told_apart():
     async with Rig(nodes=2) as rig:
         links = [await rig.connect("r0", index) for index in (0, 0, 1)]
@@ -816,6 +849,7 @@ async def test_a_receivers_connections_are_all_recorded_and_told_apart():
 
 
 @pytest.mark.parametrize("nodes", [(0, 0), (0, 1)])
+@virtual
 async def test_one_uuid_at_two_stations_is_quarantined_but_not_two_connections(nodes, monkeypatch):
     monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
     monkeypatch.setattr(peers.Peers, "_to_part", lambda *_: {})
@@ -832,6 +866,7 @@ async def test_one_uuid_at_two_stations_is_quarantined_but_not_two_connections(n
     assert "Two different stations" in states[1].problem and states[0].problem is None
 
 
+@virtual
 async def test_feeders_stay_while_every_node_is_slow_and_what_they_send_is_held(monkeypatch):
     monkeypatch.setattr(ingest, "_REPORT_TICKS", 1)
     recovered = stall_commits(monkeypatch)
@@ -849,6 +884,7 @@ async def test_feeders_stay_while_every_node_is_slow_and_what_they_send_is_held(
             writer.close()
 
 
+@virtual
 async def test_a_node_that_alone_is_behind_keeps_only_connections_until_it_is_full(monkeypatch):
     commit, recovered = ingest._Ingest._commit, asyncio.Event()
 
@@ -874,8 +910,8 @@ async def test_a_node_that_alone_is_behind_keeps_only_connections_until_it_is_fu
         await feed_until(lambda: len(sent) > enough)
         assert not only[0].at_eof()
         with monkeypatch.context() as patch:
-            patch.setattr(recorder, "MOST_WAITING", -1)
-            patch.setattr(recorder, "HELD_BYTES", 2**62)
+            patch.setattr(parcels, "MOST_WAITING", -1)
+            patch.setattr(parcels, "HELD_BYTES", 2**62)
             await closed(only[0])
         recovered.set()
         for _, writer in (only, spare, other):
@@ -883,6 +919,7 @@ async def test_a_node_that_alone_is_behind_keeps_only_connections_until_it_is_fu
         await until(lambda: sorted(rig.serials(0)) == sent)
 
 
+@virtual
 async def test_a_slow_machine_keeps_its_feeders_if_no_other_node_would_take_them(monkeypatch):
     recovered = stall_commits(monkeypatch)
     async with Rig() as rig:
@@ -908,6 +945,7 @@ async def two_deaf_connections_to_one_node():
             yield rig, older, newer
 
 
+@virtual
 async def test_one_of_a_deaf_feeders_two_connections_to_one_node_is_reset():
     async with two_deaf_connections_to_one_node() as (rig, older, newer):
         with pytest.raises(ConnectionError):
@@ -942,6 +980,7 @@ def test_a_feeder_that_only_writes_loses_no_write_to_a_node_that_has_been_killed
             feeder.send(messages([1]))
 
 
+@virtual
 async def test_a_hub_is_split_by_receiver_id_and_its_strangers_are_only_counted():
     async with Rig() as rig:
         uuids = [uuid_of("r1"), uuid_of("r2")]
@@ -962,6 +1001,7 @@ async def test_a_hub_is_split_by_receiver_id_and_its_strangers_are_only_counted(
     assert set(node.receivers) == {1, 2} and set(shortened.receivers) == {1}
 
 
+@virtual
 async def test_a_receiver_that_joins_a_hub_during_a_cut_loses_nothing():
     async with Rig(datacenters="xyz") as rig:
         uuids = [uuid_of("r1"), uuid_of("r2")]
@@ -985,6 +1025,7 @@ async def test_a_receiver_that_joins_a_hub_during_a_cut_loses_nothing():
 
 
 @pytest.mark.parametrize("name", ["r1", "renewed"])
+@virtual
 async def test_a_hubs_receiver_that_is_dropped_and_listed_again_between_two_reads_is_judged(name):
     def list_only(*names):
         uuids = [*map(uuid_of, names)]
@@ -1005,6 +1046,7 @@ async def test_a_hubs_receiver_that_is_dropped_and_listed_again_between_two_read
     assert not any(rig.receptions()["flags"] & EXCESS)
 
 
+@virtual
 async def test_a_quarantine_follows_its_receiver_to_another_node():
     async with Rig(nodes=2) as rig, asyncio.timeout(25):
         reader, writer = await rig.connect("r0")
@@ -1038,6 +1080,7 @@ def test_a_hubs_socket_holds_a_sweeps_worth_and_its_strangers_are_read_at_once()
 
 
 @pytest.mark.parametrize("dead", [0, 1])
+@virtual
 async def test_a_receivers_working_connection_answers_for_it_and_not_a_dead_one(dead):
     async with Rig(nodes=2) as rig:
         links = [await rig.connect("r0", index) for index in range(2)]
@@ -1063,13 +1106,14 @@ def test_a_sweep_leaves_a_resting_feeds_bytes_for_the_next():
         assert feeders.sweep().reads.of(0) == b"steady"
 
 
+@virtual
 async def test_two_nodes_come_to_record_a_receiver_once_and_lose_nothing_when_one_crashes():
     async with Rig(nodes=2) as rig:
         writers, serials = [(await rig.connect("r1", index))[1] for index in range(2)], []
 
         async def send():
             serials.append(serial := len(serials))
-            clock = int(time.monotonic() % 1e7 * 12e6)
+            clock = int(now() % 1e5 % 1e7 * 12e6)
             for writer in writers:
                 writer.write(beast(position(0x4CA000 + serial % 100, serial), clock))
             await asyncio.sleep(0.03)

@@ -11,7 +11,7 @@ import zstandard
 from skywatch.base.packing import pack
 from skywatch.core.intake.records import BACKLOG, EXCESS, RECEPTION, UPTIME, Batch, empty_batch
 from skywatch.formats.receptions import Header
-from skywatch.live.ingest.recording import recorder as recording
+from skywatch.live.ingest.recording import parcels as recording
 from skywatch.live.ingest.recording.holding import Holding
 from skywatch.live.ingest.recording.recorder import Outlet, Recorder
 from tests.live.ingest.rig import until

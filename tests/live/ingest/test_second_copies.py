@@ -23,7 +23,7 @@ from skywatch.formats.receptions import Header, decode_batch, decode_header, enc
 from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.peers.reports import Report, as_bits
 from skywatch.live.ingest.recording import holding
-from skywatch.live.ingest.recording import recorder as recording
+from skywatch.live.ingest.recording import parcels as recording
 from skywatch.live.ingest.recording.deduplication import Deduplicator
 from skywatch.live.ingest.recording.receipts import FIRST, KEPT_MINUTES, receipts_for
 from skywatch.live.ingest.recording.recorder import Outlet, Recorder

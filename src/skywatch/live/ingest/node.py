@@ -1,21 +1,22 @@
 """The ingest role: each tick it reads its feeders, and commits what they sent to its log.
 
-This is the shell that owns the sockets, the log and the clock. `stance.py` decides whether it takes
-feeders. It records whatever it has read when it can.
+This is the shell that owns the sockets, the log and the clock. In each tick it gathers signs,
+takes one `stance.step`, and obeys the orders. It needs no log for that: without one, it holds what
+it reads on its disk.
 """
 
 import asyncio
 import contextlib
-import itertools
 import math
-from typing import Final
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from prometheus_client import Gauge
 
 from skywatch.base.jit import Array
 from skywatch.cluster.clock import uptime
-from skywatch.cluster.config import Role
+from skywatch.cluster.config import Config, NodeSpec, Role
 from skywatch.cluster.health import DRAINED
 from skywatch.cluster.lease import Lease
 from skywatch.cluster.logs import reception_log
@@ -39,6 +40,7 @@ from skywatch.live.ingest.connections.connection import Connection, Sweep
 from skywatch.live.ingest.connections.ports import Ports
 from skywatch.live.ingest.connections.sweep import Feeders
 from skywatch.live.ingest.delays.awaited import Awaited
+from skywatch.live.ingest.ending import Phase, Remains
 from skywatch.live.ingest.for_scorers.headroom import Headroom, subscribe_to_headway
 from skywatch.live.ingest.for_scorers.slices import SliceServer
 from skywatch.live.ingest.jobs import Jobs
@@ -47,8 +49,9 @@ from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.peers.gossip import Gossip
 from skywatch.live.ingest.recording.deduplication import Deduplicator
 from skywatch.live.ingest.recording.holding import Holding
+from skywatch.live.ingest.recording.parcels import LostError
 from skywatch.live.ingest.recording.receipts import RECEIPT, receipts_for
-from skywatch.live.ingest.recording.recorder import LostError, Outlet, Recorder
+from skywatch.live.ingest.recording.recorder import Outlet, Recorder
 from skywatch.live.ingest.stance import (
     SLOW_TICKS,
     STALLED_TICKS,
@@ -63,18 +66,11 @@ from skywatch.live.ingest.stance import (
     step,
 )
 from skywatch.live.ingest.tenure import Tenure
-from skywatch.storage.log import Fenced, Inbox, Writer
+from skywatch.live.ingest.who_may_feed import RememberedRegistry
+from skywatch.storage.log import Fenced, Inbox, Store, Writer
 
-STOP_TICKS: Final = 15
-"""A stopping node waits this long for feeders to hang up, not counting a backlog."""
-LAST_COMMIT_TICKS: Final = 25
-"""Then what is held on its disk is left for the next start."""
-STOP_READING_S: Final = 60.0
-"""For backlogs. This and the next are in seconds, as the supervisor's patience is."""
-STOP_S: Final = 72.0
-"""From SIGTERM, if neither its log nor its disk takes what it has read."""
-
-_LONGEST_LEAVING_S = 120.0
+_LOG_WAIT_S = 2.0  # at its start. Then it takes feeders without its log.
+_READ_TRIES = 2  # after so many errors it is as good as crashed
 _KNOCK_EVERY_S = 1.0
 _REGISTRY_WAIT_S = 2.0
 _REGISTRY_ASKS = 3  # the registry may have no majority while this node's log has one
@@ -103,49 +99,66 @@ def warm() -> None:
     deduplicator.sift(batch, 1.0, TICK_S, None)
 
 
-async def _take_over(node: Node) -> tuple[Writer, Header]:
-    """Also gives the last entry's header."""
+class _Taken(NamedTuple):
+    writer: Writer
+    last: Header
+
+
+async def _take_over(node: Node) -> _Taken:
     log = await node.store.log(reception_log(node.spec.index))
     writer = await log.take_over()
     if not writer.last:
-        return writer, Header(0.0, 0.0, first_id_of(node.spec.index), 0)
-    return writer, decode_header((await log.get(writer.last)).data)
+        return _Taken(writer, Header(0.0, 0.0, first_id_of(node.spec.index), 0))
+    return _Taken(writer, decode_header((await log.get(writer.last)).data))
+
+
+async def open_registry(store: Store, config: Config, spec: NodeSpec) -> RememberedRegistry:
+    folder = config.data_dir(spec)
+    assert folder
+    return await RememberedRegistry.recall(store, folder, config.layout.cluster_id)
 
 
 async def run(node: Node) -> None:
-    writer, last = await _take_over(node)
-    bus = node.store.bus
+    bus, holding, taken = node.store.bus, Holding(node.data_dir), None
+    can_do_without = node.spec.ports and not holding.has_first_format()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_LOG_WAIT_S if can_do_without else None):
+            taken = await _take_over(node)
     async with bus.subscribe(peers.SUBJECT) as reports, subscribe_to_headway(bus) as headway:
-        await _Ingest(node, writer, last, Headroom(headway)).run(reports)
+        await _Ingest(node, taken, holding, Headroom(headway)).run(reports)
 
 
 class _Ingest:
-    def __init__(self, node: Node, writer: Writer, last: Header, headroom: Headroom) -> None:
-        self._node, self._writer, self._headroom = node, writer, headroom
+    def __init__(
+        self, node: Node, taken: _Taken | None, holding: Holding, headroom: Headroom
+    ) -> None:
+        self._node, self._taken, self._headroom = node, taken, headroom
         self._feeders = Feeders()
         self._batcher = Batcher(node.spec.index, node.registry.row_behind)
         self._gossip = Gossip(node.spec.index, node.domain, self._feeders, self._batcher)
-        self._slices = SliceServer(node.store, node.spec.index, node.machine, writer.last)
-        outlet = Outlet(self._commit, self._publish_watermark)
-        self._recorder = Recorder(outlet, last, Holding(node.data_dir), node.newest_layout.tick_s)
+        self._slices: SliceServer | None = None  # while it writes its log
+        outlet, last = Outlet(self._commit, self._publish_watermark), taken.last if taken else None
+        self._recorder = Recorder(outlet, last, holding, node.newest_layout.tick_s, node.now())
         self._recorder.stands_in = not node.spec.ports
         self._deduplicator = self._recorder.deduplicator
         self._courier = Courier(
             node.store.bus, node.spec.index, self._deduplicator, self._machine_of
         )
         self._lease, self._tenure = Lease(node, lambda: -math.inf), Tenure(node)
-        self._jobs, self._ending = Jobs(self._note_failure), asyncio.Event()
+        self._jobs = Jobs(self._note_failure)
         self._failure: BaseException | None = None
-        self._stop_by = math.inf
+        self._told_at, self._read_errors = math.inf, 0
+        self._swept_at, self._sweep_s = uptime(), 0.0
         (unknown := self._batcher.unknown).load(node.data_dir)
         unknown.now = node.now()
+        unknown.registry_is_current &= taken is not None
         self._ports = Ports(node, self._feeders, self._learn_who_may_feed, unknown, self._jobs)
         self._awaited = Awaited(self._feeders, self._batcher, self._sending_ago, node.data_dir)
         self._revocations = Revocations(node.registry, self._batcher.feeds.hubs, node.data_dir)
         self._revocations.inherit(self._recorder.oldest, node.now())
         self._asks_left = _REGISTRY_ASKS  # before it commits what it read with no majority
         self._unacknowledged: set[Connection] = set()
-        self._stopping = self._catching_up = False
+        self._catching_up = self._has_thawed = False
         self._stance, self._found_reach = Stance(), Reach.NO_MAJORITY
         self._ticked = asyncio.Event()
         node.registry.on_change(self._close_revoked)
@@ -156,13 +169,12 @@ class _Ingest:
     async def run(self, reports: Inbox) -> None:
         """Whether it is cancelled or a job fails, it ends by the same orderly stop."""
         async with self._jobs as jobs:
-            self._reading = jobs.start(self._read(reports))
-            self._start_writing()
+            ticking = jobs.start(self._tick_until_ended(reports))
+            self._writing = jobs.start(self._write_log())
             self._holding = jobs.start(self._recorder.hold_while_slow())
             for job in (
                 self._courier.run(),
                 self._stand_aside_while_lent(),
-                self._drain_if_removed(),
                 self._notice_cuts(),
                 self._doubt_registry_while_cut_off(),
                 self._save_for_next_run(),
@@ -171,52 +183,78 @@ class _Ingest:
             ):
                 jobs.start(job)
             self._node.ready(self._problem, self._feeders_problem)
-            stop = jobs.start(self._stop_when_due(reports))
             try:
-                await asyncio.shield(stop)
+                await asyncio.shield(ticking)
             except asyncio.CancelledError:
-                self._stop_by = uptime() + STOP_S
-                self._ending.set()
-                await stop
+                self._told_at = uptime()
+                await ticking
                 raise
         assert self._failure
         raise self._failure
 
-    def _start_writing(self) -> None:
-        self._committing = self._jobs.start(self._commit_until_lent())
-        self._serving = self._jobs.start(self._slices.serve())
+    async def _tick_until_ended(self, reports: Inbox) -> None:
+        while self._stance.ending.phase is not Phase.ENDED:
+            lead_s = min(1.5 * self._sweep_s, TICK_S / 2) + _TIMER_S
+            await asyncio.sleep(TICK_S - (self._node.now() + lead_s) % TICK_S + 0.001)
+            if self._read_errors < _READ_TRIES:
+                with self._outliving_errors():
+                    await self._read(lead_s)
+            self._stance, orders = step(self._stance, self._signs())
+            with self._outliving_errors():
+                self._obey(orders)
+                await self._tell(reports, orders)
+            self._ticked.set()
+            await asyncio.sleep(min(max(self._recorder.through - self._node.now(), 0.0), lead_s))
+        if not self._recorder.is_safe:
+            self._node.log.error("stopping with receptions that neither the log nor the disk took")
+        elif not self._recorder.is_empty:
+            self._node.log.error("stopping with unrecorded receptions, held for the next start")
 
-    async def _commit_until_lent(self) -> None:
+    @contextlib.contextmanager
+    def _outliving_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            self._read_errors += 1
+            if self._read_errors <= _READ_TRIES:
+                self._note_failure(error)
+
+    async def _write_log(self) -> None:
+        """Until it is lent. It waits for as long as it takes to get it."""
+        node = self._node
+        if not self._taken:
+            self._taken = await _take_over(node)
+            self._recorder.resume(self._taken.last)
+        last = self._taken.writer.last
+        self._slices = SliceServer(node.store, node.spec.index, node.machine, last)
+        serving = self._jobs.start(self._slices.serve())
         try:
             await self._recorder.commit_each_tick()
         except Fenced:
             await self._lease.renew()
             if not self._tenure.was_lent:
                 raise
+        finally:
+            serving.cancel()
 
     async def _stand_aside_while_lent(self) -> None:
         """Meanwhile it holds what it reads, as it does while it is cut off."""
-        node = self._node
         while True:
             await self._tenure.until_lent()
-            node.log.warning("holding receptions until this machine is taken back")
-            self._committing.cancel()
-            self._serving.cancel()
-            await asyncio.wait([self._committing, self._serving])
+            self._node.log.warning("holding receptions until this machine is taken back")
+            self._writing.cancel()
+            await asyncio.wait([self._writing])
+            self._taken = self._slices = None
             await self._tenure.until_returned()
-            self._writer, last = await _take_over(node)
-            self._slices = SliceServer(node.store, node.spec.index, node.machine, self._writer.last)
-            self._recorder.resume(last)
-            self._start_writing()
+            self._writing = self._jobs.start(self._write_log())
 
     async def _publish_watermark(self, through: float | None) -> None:
-        if not self._tenure.is_lent:
+        if self._slices and not self._tenure.is_lent:
             await self._slices.publish_watermark(through)
 
     def _note_failure(self, error: BaseException) -> None:
         self._node.log.error("stopping after an error", exc_info=error)
         self._failure = self._failure or error
-        self._ending.set()
 
     def _machine_of(self, ingest: int) -> str:
         nodes = self._node.newest_layout.with_role(Role.INGEST)
@@ -230,7 +268,8 @@ class _Ingest:
             return f"cannot record: its clock is {ahead_s:.0f} s behind its log"
         if self._reach is Reach.NOTHING or (behind > SLOW_TICKS and self._reach.is_cut_off):
             return "cannot record: it is cut off from the other machines"
-        if behind > (STALLED_TICKS if self._node.store.bus.connected else SLOW_TICKS):
+        patience = STALLED_TICKS if self._node.store.bus.connected else SLOW_TICKS
+        if behind > patience or not self._recorder.has_seen_log:
             return "cannot record: no majority of storage nodes takes its writes in time"
         backlog = self._recorder.backlog
         return f"{backlog:,} older receptions are still to be recorded" if backlog else None
@@ -244,42 +283,38 @@ class _Ingest:
         parting = self._gossip.peers.is_parting and not alone
         return "some receivers' two connections have yet to reach two machines" if parting else None
 
-    async def _read(self, reports: Inbox) -> None:
-        """Once a tick, read every feeder and hand the batch to the recorder.
+    async def _read(self, lead_s: float) -> None:
+        """Read every feeder, and hand the batch to the recorder.
 
-        A sweep starts just early enough to end before the tick's time. The next is well after that
-        time, so the entry can say at once that it has everything up to it.
+        A sweep starts `lead_s` early, so as to end before the tick's time. The next is well after
+        that time, so the entry can say at once that it has everything up to it.
         """
-        now, bus, sweep_s = self._node.now, self._node.store.bus, 0.0
-        swept_at = uptime()
-        while True:
-            lead_s = min(1.5 * sweep_s, TICK_S / 2) + _TIMER_S
-            await asyncio.sleep(TICK_S - (now() + lead_s) % TICK_S + 0.001)
-            if bus.connected:
-                self._found_reach = Reach.NO_MAJORITY  # until it has knocked, should it lose that
-            self._awaited.note_silences(now(), connected=bus.connected)
-            if has_thawed := uptime() - swept_at > LIVE_S:
-                await self._learn_who_may_feed()
-                await self._courier.catch_up()
-            began, swept_at = now(), uptime()
-            through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
-            sweep = self._feeders.sweep(resting := self._resting(through))
-            ended = now()
-            self._record(sweep, ended, through)
-            if resting is None:
-                sweep_s += 0.2 * (min(ended - began, TICK_S) - sweep_s)
-            self._stance, orders = step(self._stance, self._signs(has_thawed=has_thawed))
-            self._obey(orders)
-            if orders.in_order and self._recorder.ticks_behind > SLOW_TICKS:
-                await self._publish_watermark(None)
-            if self._recorder.is_empty:
-                self._acknowledge()  # those whose last Ack was put off, or had nothing to record
-            self._revocations.forget_before(min(ended, self._recorder.oldest) - LIVE_S)
-            self._note_facts()
-            if self._stance.tick % _REPORT_TICKS == 0:
-                await self._report(reports, orders.health)
-            self._ticked.set()
-            await asyncio.sleep(min(max(self._recorder.through - now(), 0.0), lead_s))
+        now, bus = self._node.now, self._node.store.bus
+        if bus.connected:
+            self._found_reach = Reach.NO_MAJORITY  # until it has knocked, should it lose that
+        self._awaited.note_silences(now(), connected=bus.connected)
+        self._has_thawed = uptime() - self._swept_at > LIVE_S
+        if self._has_thawed:
+            await self._learn_who_may_feed()
+            await self._courier.catch_up()
+        began, self._swept_at = now(), uptime()
+        through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
+        sweep = self._feeders.sweep(resting := self._resting(through))
+        ended = now()
+        self._record(sweep, ended, through)
+        self._revocations.forget_before(min(ended, self._recorder.oldest) - LIVE_S)
+        if resting is None:
+            self._sweep_s += 0.2 * (min(ended - began, TICK_S) - self._sweep_s)
+
+    async def _tell(self, reports: Inbox, orders: Orders) -> None:
+        """Shards, relays, `status` and peers, in that order."""
+        if orders.in_order and self._recorder.ticks_behind > SLOW_TICKS:
+            await self._publish_watermark(None)
+        if self._recorder.is_empty:
+            self._acknowledge()  # those whose last Ack was put off, or had nothing to record
+        self._note_facts()
+        if self._stance.tick % _REPORT_TICKS == 0:
+            await self._report(reports, orders.health)
 
     def _resting(self, through: float) -> Array | None:
         """The feeds that need not be read now, since the next tick is in time for the same entry.
@@ -287,7 +322,7 @@ class _Ingest:
         Passing over two ticks would let a crash cost a feeder more than its last second.
         """
         ticks = round(self._recorder.every_s / TICK_S)
-        if ticks < 2 or (round(through / TICK_S) + 1) % ticks or self._stopping:
+        if ticks < 2 or (round(through / TICK_S) + 1) % ticks or self._stance.is_stopping:
             return None
         return self._batcher.intake.steady(through)
 
@@ -316,7 +351,7 @@ class _Ingest:
             await self._batcher.unknown.save(self._node.data_dir)
             if not self._batcher.unknown.registry_is_current:
                 await self._revocations.save()
-            if not self._stopping:
+            if not self._stance.is_stopping:
                 await self._awaited.spools.save(self._feeders.roll.spooling)
 
     async def _forget_settled(self) -> None:
@@ -337,6 +372,8 @@ class _Ingest:
 
     def _note_facts(self) -> None:
         self._node.facts["feeders"] = len(self._feeders)
+        if self._stance.ending.phase is Phase.DRAINED:
+            self._node.facts[DRAINED] = "yes"  # the controller waits for this
         self._node.alarms.pop("unparted", None)
         if unparted := self._gossip.peers.pairs.unparted:
             self._node.alarms["unparted"] = (
@@ -358,13 +395,13 @@ class _Ingest:
         records = self._node.store.bus.connected and self._recorder.ticks_behind <= SLOW_TICKS
         (awaited := self._awaited).note_sweep(sweep, batch, records=records)
         self._gossip.note(batch, more_to_come=awaited.on_beast)
-        self._catching_up = self._stopping and bool(
+        self._catching_up = self._stance.is_stopping and bool(
             sweep.behind or self._feeders.busy or np.any(batch.receptions["flags"] & BACKLOG)
         )
         # A relay is acknowledged by this tick's parcels, so its copies must be in them.
         relays = np.array([each.sender for each in sweep.changed if each.relay], np.int64)
         batch = self._deduplicator.sift(
-            batch, through, layout.tick_s, None if self._stopping else relays
+            batch, through, layout.tick_s, None if self._stance.is_stopping else relays
         )
         parcels = self._recorder.add(batch, through, awaited.on_beast or awaited.in_spools)
         self._feeders.close(each for each in self._batcher.dropped if not each.closed)
@@ -376,7 +413,7 @@ class _Ingest:
     def _sending_ago(self, seconds: float) -> dict[Connection, bool]:
         return self._gossip.sending_at(self._node.now() - seconds)
 
-    def _signs(self, *, has_thawed: bool) -> Signs:
+    def _signs(self) -> Signs:
         node, recorder, others = self._node, self._recorder, self._gossip.peers
         return Signs(
             reach=self._reach,
@@ -389,18 +426,39 @@ class _Ingest:
             is_behind_its_log=recorder.through - node.now() > 1.0,
             is_slow=node.store.bus.slow,
             is_lent=self._tenure.is_lent,
-            is_stopping=self._stopping,
-            has_thawed=has_thawed,
+            lacks_log=not recorder.has_seen_log,
+            has_thawed=self._has_thawed,
             in_datacenter=node.domain != node.machine,
             most_steady_ticks=others.most_steady_ticks,
             any_peer_keeps_up=others.any_keeps_up,
+            remains=Remains(
+                uptime(),
+                self._told_at,
+                has_failed=self._failure is not None,
+                is_leaving=self._is_leaving,
+                can_read=self._read_errors < _READ_TRIES,
+                can_commit=not self._writing.done(),
+                has_feeders=bool(self._feeders) or self._feeders.has_changed,
+                may_admit=self._ports.may_admit,
+                is_catching_up=self._catching_up,
+                is_recorded=recorder.is_empty,
+                is_held=recorder.is_safe,
+                strangers_are_held=self._batcher.unknown.is_safe,
+            ),
         )
 
     def _obey(self, orders: Orders) -> None:
         feeders, ports, leavers = self._feeders, self._ports, orders.leavers
         self._recorder.in_order, self._deduplicator.is_well = orders.in_order, orders.may_lead
+        if self._holding.done():
+            self._holding = self._jobs.start(self._recorder.hold_while_slow())
+        if orders.holds_all:
+            self._recorder.hold_all()
+        if orders.hurries:
+            feeders.hurry()
         if orders.doors is Doors.NEITHER and ports.are_open:
-            self._node.log.error("refusing feeders", reason=self._problem())
+            if not self._stance.is_stopping:
+                self._node.log.error("refusing feeders", reason=self._problem())
             ports.close()
         elif orders.doors is not Doors.NEITHER and ports.are_shut:
             self._node.log.info("taking feeders")
@@ -445,62 +503,6 @@ class _Ingest:
         node = self._node
         return node.machine in (*node.layout.leavers, *node.newest_layout.leavers)
 
-    async def _drain_if_removed(self) -> None:
-        """Its heir will start on an empty folder, so the controller waits for this."""
-        while not self._is_leaving:
-            await self._tick()
-        await self._read_to_the_end(_LONGEST_LEAVING_S)
-        while self._feeders or self._ports.may_admit:
-            await self._read_to_the_end(_LONGEST_LEAVING_S)
-        while not self._recorder.is_empty:
-            await self._tick()
-        self._node.facts[DRAINED] = "yes"
-        await asyncio.Future()
-
-    async def _stop_when_due(self, reports: Inbox) -> None:
-        """If reading is what failed it gets one more try, and is then as good as crashed."""
-        await self._ending.wait()
-        if self._reading.done():
-            self._reading = self._jobs.start(self._read(reports))
-        emptying = self._jobs.start(self._read_to_the_end(STOP_READING_S))
-        await asyncio.wait([emptying, self._reading], return_when=asyncio.FIRST_COMPLETED)
-        self._ports.close()
-        self._feeders.close(self._feeders)
-        await self._wait_until_safe()
-        if not self._recorder.is_safe:
-            self._node.log.error("stopping with receptions that neither the log nor the disk took")
-        elif not self._recorder.is_empty:
-            self._node.log.error("stopping with unrecorded receptions, held for the next start")
-
-    async def _wait_until_safe(self) -> None:
-        """With no limit unless it was told to stop, since its memory may have the only copy."""
-        recorder = self._recorder
-        for waited in itertools.count():
-            has_tried = waited >= LAST_COMMIT_TICKS or self._committing.done()
-            is_kept = recorder.is_empty and self._batcher.unknown.is_safe
-            if is_kept or (recorder.is_safe and has_tried) or uptime() > self._stop_by:
-                return
-            if self._holding.done():
-                self._holding = self._jobs.start(recorder.hold_while_slow())
-            if self._failure:
-                recorder.hold_all()
-            await asyncio.sleep(TICK_S)
-
-    async def _read_to_the_end(self, longest_s: float) -> None:
-        """Send the feeders away for good, and hand all that they had sent to the recorder."""
-        if not self._stopping:
-            self._feeders.hurry()
-        self._stopping, calm, deadline = True, 0, uptime() + longest_s
-        self._ports.close()
-        self._feeders.send_away(self._feeders)
-        while uptime() < deadline:
-            await self._tick()
-            calm = 0 if self._catching_up else calm + 1
-            if not self._ports.may_admit and (calm > STOP_TICKS or not self._feeders):
-                break
-        self._feeders.close(self._feeders)
-        await self._tick()
-
     async def _tick(self) -> None:
         self._ticked.clear()
         await self._ticked.wait()
@@ -518,6 +520,7 @@ class _Ingest:
         await self._node.store.bus.publish(peers.SUBJECT, peers.encode_report(report))
 
     async def _commit(self, header: Header, batch: Batch) -> None:
+        assert self._taken and self._slices
         node = self._node
         while self._asks_left and self._recorder.oldest < node.now() - LIVE_S:
             self._asks_left -= 1
@@ -526,7 +529,7 @@ class _Ingest:
         shards = node.newest_layout.shards
         receptions = numbered(batch.receptions, header.first_id, shards)
         payload = encode_entry(header, batch._replace(receptions=receptions), shards)
-        number = await self._writer.append(payload)
+        number = await self._taken.writer.append(payload)
         self._slices.add(number, payload)
         self._courier.send(batch.receptions)
         asyncio.get_running_loop().call_soon(self._acknowledge)

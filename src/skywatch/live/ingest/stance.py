@@ -1,4 +1,4 @@
-"""Decides, once a tick, whether an ingest node takes feeders, and how it stands to its peers.
+"""Decides, once a tick, whether an ingest node takes feeders, what it reports, and when it ends.
 
 `step` is pure: it has no socket and no clock. Time is counted in ticks, since a frozen node cannot
 blame its log for the time that it lost. These hold, and tests/live/ingest/test_stance.py tries them
@@ -14,6 +14,7 @@ on clusters with random faults:
 from enum import Enum, auto
 from typing import Final, NamedTuple
 
+from skywatch.live.ingest.ending import Ending, Phase, Remains, advance
 from skywatch.live.ingest.for_scorers.patience import SLOW_SPENDING, patience_after
 
 TICK_S: Final = 0.2
@@ -75,11 +76,12 @@ class Signs(NamedTuple):
     is_behind_its_log: bool = False  # by its clock
     is_slow: bool = False  # its machine is much slower than the others
     is_lent: bool = False  # another node writes its log
-    is_stopping: bool = False
+    lacks_log: bool = False  # it started with no majority, and has yet to take its log over
     has_thawed: bool = False  # it was frozen since the last tick
     in_datacenter: bool = False  # which the cluster can lose whole
     most_steady_ticks: int = -1  # for which most of its peers have kept up; -1 if they do not
     any_peer_keeps_up: bool = False
+    remains: Remains = Remains()
 
 
 class Stance(NamedTuple):
@@ -93,6 +95,11 @@ class Stance(NamedTuple):
     had_room: int = 0
     was_unfit: int = -RESTING_TICKS  # it began to refuse feeders, or its machine was slow
     was_awaited: int = -STEADY_TICKS  # by shards, in its last stall
+    ending: Ending = Ending()
+
+    @property
+    def is_stopping(self) -> bool:
+        return self.ending.phase is not Phase.SERVING
 
     @property
     def is_prompt(self) -> bool:
@@ -119,11 +126,13 @@ class Orders(NamedTuple):
     in_order: bool  # shards have not gone on without it, so its log must not put live traffic first
     may_lead: bool  # shards take its entries promptly, so peers may leave second copies to it
     health: Health
+    hurries: bool  # feeders are about to leave, so each may deliver its backlog at once
+    holds_all: bool  # at once, since its log may never take it
 
 
 def step(stance: Stance, signs: Signs) -> tuple[Stance, Orders]:
     """Returns the next tick's stance, and what the node is to do now."""
-    stance = _remembering(stance, signs)
+    was_stopping, stance = stance.is_stopping, _remembering(stance, signs)
     refuses = _refuses(stance, signs)
     if signs.is_slow or (refuses and stance.doors is not Doors.NEITHER):
         stance = stance._replace(was_unfit=stance.tick)
@@ -134,7 +143,7 @@ def step(stance: Stance, signs: Signs) -> tuple[Stance, Orders]:
         stance.doors,
         _leavers(stance, signs, refuses=refuses),
         in_order=signs.most_steady_ticks < stance.tick - stance.was_awaited,
-        may_lead=prompt and not (signs.has_backlog or signs.is_stopping or signs.is_slow),
+        may_lead=prompt and not (signs.has_backlog or stance.is_stopping or signs.is_slow),
         health=Health(
             prompt,
             is_well,
@@ -142,6 +151,8 @@ def step(stance: Stance, signs: Signs) -> tuple[Stance, Orders]:
             slow=signs.is_slow and not prompt,
             steady_ticks=stance.tick - max(stance.lagged, stance.thawed),
         ),
+        hurries=stance.is_stopping and not was_stopping,
+        holds_all=signs.remains.has_failed and stance.ending.phase is Phase.SAVING,
     )
 
 
@@ -153,7 +164,7 @@ def _remembering(stance: Stance, signs: Signs) -> Stance:
     """
     tick, behind = stance.tick + 1, signs.ticks_behind
     no_majority = signs.reach is not Reach.MAJORITY  # an idle node has no other sign of it
-    lags = behind > SLOW_TICKS or signs.is_held_back or no_majority
+    lags = behind > SLOW_TICKS or signs.is_held_back or no_majority or signs.lacks_log
     awaited = max(round(patience_after(behind * TICK_S) / SLOW_SPENDING / TICK_S), STEADY_TICKS)
     is_full = signs.is_full or (0 < stance.full_ticks < RESTING_TICKS and signs.holds_any)
     return stance._replace(
@@ -163,6 +174,7 @@ def _remembering(stance: Stance, signs: Signs) -> Stance:
         had_no_majority=tick if no_majority else stance.had_no_majority,
         had_room=stance.had_room if is_full else tick,
         was_awaited=tick - awaited if behind > STALLED_TICKS else stance.was_awaited,
+        ending=advance(stance.ending, signs.remains),
     )
 
 
@@ -187,7 +199,7 @@ def _refuses(stance: Stance, signs: Signs) -> bool:
 def _acceptors(stance: Stance, signs: Signs) -> Doors:
     """A port that has closed stays so until the node has kept up for a while, or is needed."""
     may_open = stance.is_prompt or signs.most_steady_ticks < 0
-    if signs.is_stopping or (stance.doors is Doors.NEITHER and not may_open):
+    if stance.is_stopping or (stance.doors is Doors.NEITHER and not may_open):
         return Doors.NEITHER
     if signs.reach.is_cut_off:
         return Doors.BEAST
@@ -195,9 +207,10 @@ def _acceptors(stance: Stance, signs: Signs) -> Doors:
 
 
 def _leavers(stance: Stance, signs: Signs, *, refuses: bool) -> Leavers:
-    if stance.full_ticks > (1 if signs.disk_refuses else PARTING_TICKS):
+    is_overdue = stance.full_ticks > (1 if signs.disk_refuses else PARTING_TICKS)
+    if is_overdue or stance.ending.phase not in (Phase.SERVING, Phase.PARTING):
         return Leavers.ALL_AT_ONCE
-    if stance.full_ticks or signs.is_stopping:
+    if stance.full_ticks or stance.is_stopping:
         return Leavers.ALL
     if signs.reach.is_cut_off:
         return Leavers.RELAYS

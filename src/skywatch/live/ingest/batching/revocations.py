@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
@@ -35,9 +36,10 @@ class Revocations:
 
     def inherit(self, held_since: float, now: float) -> None:
         """An earlier run read what is held, and may not have known of revocations since then."""
-        hubs: HubsByFeed = {}
-        with contextlib.suppress(OSError, FormatError):
-            hubs = unpack(_FORMAT, self._file.read_bytes(), HubsByFeed)
+        if held_since == math.inf:
+            return
+        with contextlib.suppress(OSError, FormatError):  # also for those that it has yet to hear of
+            self._hubs |= unpack(_FORMAT, self._file.read_bytes(), HubsByFeed)
         registry = self._registry
         unknown = [
             each
@@ -49,10 +51,10 @@ class Revocations:
                 or not registry.receivers[registry.newest_rows[each.receiver]].uuid_digest
             )
         ]
-        self._add(unknown, hubs, now)
+        self._add(unknown, now)
 
     def note_change(self, now: float) -> None:
-        self._add(self._registry.revocations[self._known :], self._hubs, now)
+        self._add(self._registry.revocations[self._known :], now)
         self._known = len(self._registry.revocations)
 
     async def save(self) -> None:
@@ -91,7 +93,7 @@ class Revocations:
                 covered[own[within]] = True
         return covered
 
-    def _add(self, revocations: list[Revocation], hubs: HubsByFeed, now: float) -> None:
+    def _add(self, revocations: list[Revocation], now: float) -> None:
         if not revocations:
             return
         receivers = self._registry.receivers
@@ -99,7 +101,7 @@ class Revocations:
         for row, receiver in enumerate(receivers):
             rows[receiver.id].append(row)
         numbers: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
-        for key, hub in hubs.items():
+        for key, hub in self._hubs.items():
             numbers[hub, key >> 16].append(key & 0xFFFF)
         for each in revocations:
             own = rows[each.receiver]

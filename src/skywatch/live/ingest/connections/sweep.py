@@ -71,6 +71,11 @@ class Feeders:
         return iter(list(self._open.values()))
 
     @property
+    def has_changed(self) -> bool:
+        """Whether any has opened or closed since the last sweep, and so may have bytes for it."""
+        return bool(self._changed)
+
+    @property
     def roll(self) -> Roll:
         if self._roll is None:
             staying = [(c.sender, c) for c in self if isinstance(c.sender, int) and not c.sent_away]

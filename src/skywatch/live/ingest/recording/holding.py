@@ -128,6 +128,9 @@ class Holding:
             with contextlib.suppress(OSError):
                 path.unlink()
 
+    def has_first_format(self) -> bool:
+        return any(self._folder.glob("*.held"))
+
     def convert_first_format(self, through: float, number: int) -> None:
         """Make parcels, from this number on, of what `held/1` files hold beyond this time."""
         for path in sorted(self._folder.glob("*.held")):

@@ -1,63 +1,17 @@
-"""Commits at most one entry a tick to the reception log, live traffic first.
-
-What a tick has read waits as numbered *parcels*: one, or several if much of it is a backlog. An
-entry takes every fresh parcel, and a limited amount of the others, oldest first. It names those
-that are still waiting, so after a crash the log says which of the held ones it lacks.
-
-If no other node has got ahead, nothing has been judged without the waiting parcels. Entries then
-go through them in order for a while, and each message keeps its place.
-
-Between entries, the oldest parcels are sifted of what other nodes have recorded meanwhile.
-"""
+"""Takes parcels to the reception log and to the disk, as `parcels.py` decides."""
 
 import asyncio
-import contextlib
-import math
-from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass, replace
-from typing import Final, NamedTuple, Self
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
-import numpy as np
 import structlog
 from prometheus_client import Counter, Gauge
 
-from skywatch.base.jit import Array
-from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
-from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
-from skywatch.live.ingest.recording.deduplication import Deduplicator
+from skywatch.core.intake.records import Batch
+from skywatch.formats.receptions import Header, next_parcel
 from skywatch.live.ingest.recording.holding import Holding
+from skywatch.live.ingest.recording.parcels import PARTING_BYTES, Parcel, Parcels
 
-FRESH_S: Final = 2.0
-"""A parcel that has waited longer no longer goes first."""
-IN_ORDER_S: Final = 600.0
-"""After a longer outage, the spoofs under way matter more than the oldest."""
-IN_ORDER_TICKS: Final = 75
-"""Live traffic waits no longer. What is passed over gets late verdicts, and a second look."""
-HURRIED_RECEPTIONS: Final = 30_000
-"""A log that is held back gets entries until a tick has had this many, which scorers can follow."""
-OLD_RECEPTIONS: Final = 7_000
-"""For each shard, in one entry, at a `pace` of 1. They cost scorers more than live ones."""
-SIFTED_RECEPTIONS: Final = 400_000
-"""More of a backlog, after each entry. It takes about a tenth of a second."""
-HOLD_AFTER_S: Final = 0.3
-URGENT_S: Final = 0.5
-"""What has waited longer for a receipt is held at once, since a crash may cost only a second."""
-KEPT_IN_MEMORY: Final = 1_000_000
-"""Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
-PARTING_BYTES: Final = 8 << 20
-"""A node with less room is full. This is for what its feeders send until they have left."""
-EXPOSED_TICKS: Final = 5
-"""A crash may cost a feeder only its last second. So if the disk refuses a parcel that the log has
-not taken by then, the node is full."""
-HUNG_TICKS: Final = 25
-"""So it is if the log and the disk are both this far behind, though neither has refused."""
-MOST_WAITING: Final = 80_000_000
-"""Receptions (2 GB of disk). More may wait while they take less of it than is left for storage."""
-HELD_BYTES: Final = 26
-"""For each reception, with its spare."""
-
-_PROMPT_TICKS = 2
-_EXCESS_SAVES = 0.95
 _HELD_AT_ONCE = 8  # so that a slow disk syncs them together
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
@@ -66,207 +20,68 @@ WAITING = Gauge("skywatch_receptions_waiting", "Receptions read and not yet comm
 _log = structlog.get_logger()
 
 
-@dataclass(slots=True)
-class _Parcel:
-    time: float  # of its tick
-    count: int
-    cost: int  # to scorers, in old receptions. They skip the excess of a flood.
-    receivers: Array  # those whose receptions it has
-    batch: Batch | None  # None while it is only on the disk
-    backlog: bool = False
-    held: bool = False
-    sifted: bool = False
-    urgent: bool = False
-    tick: int = 0  # at which it was added; these stand still in a freeze
-
-    @classmethod
-    def of(cls, time: float, batch: Batch, *, backlog: bool) -> Self:
-        receivers = np.flatnonzero(np.bincount(batch.receptions["receiver"])).astype(np.int32)
-        count, excess = len(batch.receptions), np.count_nonzero(batch.receptions["flags"] & EXCESS)
-        cost = count - int(excess * _EXCESS_SAVES)
-        return cls(time, count + len(batch.unplaced), cost, receivers, batch, backlog)
-
-    def keep_only(self, batch: Batch) -> None:
-        """Its file stays whole."""
-        left = self.of(self.time, batch, backlog=self.backlog)
-        self.count, self.cost, self.receivers = left.count, left.cost, left.receivers
-        self.batch, self.sifted = batch, True
-
-    def is_fresh(self, through: float) -> bool:
-        return not self.backlog and self.time > through - FRESH_S
-
-    def is_due(self, through: float) -> bool:
-        return self.backlog or self.time <= through
-
-
-class LostError(Exception):
-    """A parcel will never be recorded, since the disk did not give it back."""
-
-
 class Outlet(NamedTuple):
     commit: Callable[[Header, Batch], Awaitable[None]]
     quiet: Callable[[float], Awaitable[None]]  # says that there is nothing to commit up to a time
 
 
-class Recorder:
+class Recorder(Parcels):
     def __init__(
-        self, outlet: Outlet, last: Header, holding: Holding, every_s: float = 0.0
+        self,
+        outlet: Outlet,
+        last: Header | None,
+        holding: Holding,
+        every_s: float = 0.0,
+        now: float = 0.0,
     ) -> None:
         """Carry on from the log's last entry, and from what an earlier run held.
 
-        With `every_s`, the ticks of each such period share an entry.
+        Without that entry it needs `now`, and may only hold until it is told to `resume`.
         """
-        self.through = last.through  # the last tick
-        self.ticks_behind = 0  # since the oldest entry that is not yet committed was due
-        self.in_order = False  # whether to hold the log's time back, rather than put live first
-        self.is_held_back, self._ticks_held_back = False, 0
-        self.stands_in = False  # for a lost machine, whose disk has the parcels that this one lacks
-        self.shards = 1
-        self.deduplicator = Deduplicator()
-        self._sifting_from = math.inf  # the first parcel that the next sifting should shrink
-        self.pace = 1.0  # of a backlog, as far as the shards have time for it
-        self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
-        self._outlet, self._last, self._holding = outlet, last, holding
-        self._more_to_come, self.every_s = False, every_s
-        self._is_stuck = False  # its clock is behind its log, so nothing seems to age
-        self._holds_all = self.disk_refuses = False
-        self._ticks, self._disk_room = 0, PARTING_BYTES  # as last seen while any parcel was held
-        self._ticked, self._to_hold = asyncio.Event(), asyncio.Event()
-        self._next, named = next_parcel(last), unrecorded_parcels(last)
-        holding.convert_first_format(last.through, max([self._next - 1, *holding.numbers()]) + 1)
-        self._on_disk = holding.numbers()
-        self._waiting: dict[int, _Parcel] = {}
-        self._lost: dict[int, _Parcel] = {}
-        for number in sorted({*named, *(each for each in self._on_disk if each >= self._next)}):
+        super().__init__(every_s)
+        self._outlet, self._holding = outlet, holding
+        self._entry_due, self._added = asyncio.Event(), asyncio.Event()
+        if last:
+            unused = max([next_parcel(last) - 1, *holding.numbers()]) + 1
+            holding.convert_first_format(last.through, unused)
+        for number in self.begin(last, holding.numbers(), now):
             try:
-                batch = holding.read(number)
-            except OSError:  # it is tried again in its turn, and counts as one until then
-                unread = _Parcel.of(0.0, empty_batch(), backlog=True)
-                self._waiting[number] = replace(unread, count=1, batch=None, held=True)
-                continue
-            if batch:
-                time = float(batch.receptions["server_time"].max(initial=0.0))
-                parcel = _Parcel.of(time, batch, backlog=True)
-                self._waiting[number] = replace(parcel, batch=None, held=True)
-            else:
-                self._lost[number] = _Parcel.of(0.0, empty_batch(), backlog=True)
-        self._next = max([self._next - 1, *self._on_disk]) + 1
-        WAITING.set_function(lambda: sum(parcel.count for parcel in list(self._waiting.values())))
-
-    def resume(self, last: Header) -> None:
-        """Carry on after another writer. The log also shows what became of an entry in flight."""
-        first_unknown, named = next_parcel(last), {*unrecorded_parcels(last)}
-        self._waiting = {
-            n: it for n, it in self._waiting.items() if n >= first_unknown or n in named
-        }
-        for parcel in self._waiting.values():
-            parcel.backlog = True  # the log's time has gone on without it
-        self._last, self.through = last, max(self.through, last.through)
-        self.is_held_back = False
+                self.inherit(number, holding.read(number))
+            except OSError:
+                self.inherit_unread(number)
+        WAITING.set_function(lambda: self.waiting)
 
     def add(self, batch: Batch, through: float, more_to_come: bool) -> range:
-        """Take a tick's batch. Returns the numbers of its parcels.
+        numbers = super().add(batch, through, more_to_come)
+        if self.is_entry_due:
+            self._entry_due.set()
+        self._added.set()
+        return numbers
 
-        With `more_to_come`, older receptions may not have been read yet.
-        """
-        first = self._next
-        before = self.through
-        self._is_stuck = through <= before
-        self.through, self._more_to_come = max(through, self.through), more_to_come
-        for part, backlog in _parcels_of(batch):
-            parcel = self._waiting[self._next] = _Parcel.of(self.through, part, backlog=backlog)
-            parcel.urgent, parcel.tick = self.deduplicator.waited_s > URGENT_S, self._ticks
-            self._next += 1
-        self._ticks += 1
-        if self._is_stuck or not self.every_s or self._period_of(through) > self._period_of(before):
-            self._ticked.set()
-        if self.ticks_behind or self._ticked.is_set():
-            self.ticks_behind += 1
-        self._to_hold.set()
-        return range(first, self._next)
-
-    def with_receiver(self, parcels: range, receiver: int) -> Sequence[int]:
-        """Those of a tick that has just been added which may have that receiver's receptions."""
-        if len(parcels) == 1:
-            return parcels
-        return [number for number in parcels if receiver in self._waiting[number].receivers]
-
-    def is_recorded(self, parcels: Sequence[int]) -> bool:
-        """Raises LostError if they never will all be."""
-        if not self._lost.keys().isdisjoint(parcels):
-            raise LostError
-        return self._waiting.keys().isdisjoint(parcels)
-
-    @property
-    def oldest(self) -> float:
-        """When the first of all that waits was read, as far as is known."""
-        return min((each.time for each in self._waiting.values() if each.time), default=math.inf)
-
-    @property
-    def unrecorded(self) -> set[int]:
-        return {*self._waiting}
-
-    @property
-    def lost(self) -> int:
-        """How many parcels the disk has not given back."""
-        return 0 if self.stands_in else len(self._lost)
-
-    @property
-    def is_safe(self) -> bool:
-        """Whether all that waits would outlast this process."""
-        return all(parcel.held for parcel in self._waiting.values())
-
-    @property
-    def is_empty(self) -> bool:
-        return not self._waiting
-
-    @property
-    def backlog(self) -> int:
-        """How many receptions wait behind the live ones. They are on this node's disk alone."""
-        parcels = self._waiting.values()
-        return sum(parcel.count for parcel in parcels if not parcel.is_fresh(self.through))
-
-    @property
-    def has_backlog(self) -> bool:
-        """As the log last told the shards."""
-        return self._last.backlog
-
-    @property
-    def is_full(self) -> bool:
-        """Whether more receptions might be kept neither by the log nor by the disk."""
-        parcels = self._waiting.values()
-        waited = self._ticks - min((each.tick for each in parcels), default=self._ticks)
-        unheld = (each.tick for each in parcels if not each.held)
-        exposed = self._ticks - min(unheld, default=self._ticks)
-        most = max(MOST_WAITING, self._disk_room // HELD_BYTES)
-        return (
-            (self.disk_refuses and exposed > EXPOSED_TICKS)
-            or min(exposed, self.ticks_behind) > HUNG_TICKS
-            or (self._disk_room < PARTING_BYTES and waited > EXPOSED_TICKS)
-            or sum(parcel.count for parcel in parcels) > most
-        )
+    def hold_all(self) -> None:
+        """From now on, without giving the log a moment to take it."""
+        self.holds_all = True
+        self._added.set()
 
     async def commit_each_tick(self) -> None:
-        while await self._ticked.wait():
-            self._ticked.clear()
-            ticks = self.ticks_behind
-            if self._waiting or self._more_to_come or self._last.backlog:
+        while await self._entry_due.wait():
+            self._entry_due.clear()
+            ticks = self.begin_turn()
+            if self.has_news:
                 count = await self._commit()
-                while (
-                    self.is_held_back and count < HURRIED_RECEPTIONS and not self._ticked.is_set()
-                ):
+                while self.may_hurry(count):
                     count += await self._commit()
             else:
-                self.is_held_back = False
                 await self._outlet.quiet(self.through)
-            self._ticks_held_back = (self._ticks_held_back + 1) * self.is_held_back
-            self.ticks_behind = self.ticks_behind - ticks if self._ticked.is_set() else 0
-            await self._sift()
+            self.end_turn(ticks)
+            fetched = await self._fetch(self.to_sift())
+            if batches := {number: batch for number, batch in fetched.items() if batch}:
+                self.sift(batches)
 
     async def hold_while_slow(self) -> None:
         reserved = False
-        while await self._to_hold.wait():
-            self._to_hold.clear()
+        while await self._added.wait():
+            self._added.clear()
             try:
                 reserved &= not await self._hold()
                 self.disk_refuses = False
@@ -274,156 +89,52 @@ class Recorder:
                 if not self.disk_refuses:
                     _log.error("cannot hold unrecorded receptions on disk", error=str(error))
                 reserved, self.disk_refuses = False, True
-            if recorded := [number for number in self._on_disk if number not in self._waiting]:
-                self._on_disk = [number for number in self._on_disk if number in self._waiting]
+            if recorded := self.pop_released():
                 await asyncio.to_thread(self._holding.release, recorded)
-            self._disk_room = (
-                await asyncio.to_thread(self._holding.room) if self._on_disk else PARTING_BYTES
+            self.disk_room = (
+                await asyncio.to_thread(self._holding.room) if self.uses_disk else PARTING_BYTES
             )
-            if not (reserved or self.disk_refuses or self._on_disk):
+            if not (reserved or self.disk_refuses or self.uses_disk):
                 reserved = await asyncio.to_thread(self._holding.reserve)
-
-    def hold_all(self) -> None:
-        """From now on, without giving the log a moment to take it."""
-        self._holds_all = True
-        self._to_hold.set()
 
     async def _hold(self) -> bool:
         """Returns whether it wrote anything."""
-        is_prompt = self.ticks_behind <= _PROMPT_TICKS
-        since = self.through - max(HOLD_AFTER_S, is_prompt * self.every_s - 0.01)
-        since = math.inf if self._holds_all or (self._is_stuck and not is_prompt) else since
-        due = [
-            (number, parcel)
-            for number, parcel in self._waiting.items()
-            if not parcel.held and (parcel.backlog or parcel.urgent or parcel.time < since)
-        ]
+        due = self.to_hold()
         for start in range(0, len(due), _HELD_AT_ONCE):
             writes = (self._write(*each) for each in due[start : start + _HELD_AT_ONCE])
             for failure in filter(None, await asyncio.gather(*writes, return_exceptions=True)):
                 raise failure
-            self._free_memory()
-        self._free_memory()
+            self.free_memory()
+        self.free_memory()
         return bool(due)
 
-    async def _write(self, number: int, parcel: _Parcel) -> None:
-        if parcel.batch and number in self._waiting:
+    async def _write(self, number: int, parcel: Parcel) -> None:
+        if parcel.batch and self.is_waiting(number):
             await asyncio.to_thread(self._holding.hold, number, parcel.batch)
-            parcel.held = True
-            self._on_disk.append(number)
-
-    def _free_memory(self) -> None:
-        kept = 0
-        for parcel in self._waiting.values():
-            if parcel.held and parcel.batch and not parcel.is_fresh(self.through):
-                kept += parcel.count
-                if kept > KEPT_IN_MEMORY:
-                    parcel.batch = None
-
-    def _period_of(self, through: float) -> float:
-        return (through + 0.01) // self.every_s
+            self.note_held(number)
 
     async def _commit(self) -> int:
         """Returns how many receptions the entry has."""
-        waiting, next_number, through = dict(self._waiting), self._next, self._next_through()
-        self.is_held_back = through < self.through
-        due = {number: parcel for number, parcel in waiting.items() if parcel.is_due(through)}
-        taken = await self._choose(due, through)
-        passed = [parcel for number, parcel in due.items() if number not in taken]
-        unrecorded = [*waiting.keys() - taken, *(self._lost if self.stands_in else ())]
-        parcels = [next_number, *_ranges(unrecorded)]
-        backlog = bool(passed) or self._more_to_come
-        batch = self._with_true_uptimes(joined(taken.values()), [*passed, *self._lost.values()])
-        first_id, count = self._last.first_id + self._last.count, len(batch.receptions)
-        header = Header(self._last.through, through, first_id, count, parcels, backlog)
+        plan = self.plan_entry()
+        fetched = await self._fetch(plan.chosen, plan.through)
+        header, batch = self.make_entry(plan, fetched)
         await self._outlet.commit(header, batch)
-        self._last = header
-        for number in taken:
-            del self._waiting[number]
-        RECORDED.inc(count)
-        return count
+        self.note_committed(header, [*fetched])
+        RECORDED.inc(header.count)
+        return header.count
 
-    def _next_through(self) -> float:
-        """In order, an entry goes no further than keeps all of its parcels fresh."""
-        times = [each.time for each in self._waiting.values() if not each.backlog]
-        ahead = [time for time in times if time > self._last.through]
-        in_order = self.in_order and self._ticks_held_back < IN_ORDER_TICKS
-        if not in_order or not ahead or ahead[0] < self.through - IN_ORDER_S:
-            return self.through
-        return max(time for time in (*ahead, self.through) if time - FRESH_S < ahead[0])
-
-    async def _choose(self, waiting: dict[int, _Parcel], through: float) -> dict[int, Batch]:
-        """A log that is slow gets a quarter as many old receptions."""
-        fresh = {number for number, parcel in waiting.items() if parcel.is_fresh(through)}
-        earned = math.ceil(OLD_RECEPTIONS * self.shards * self.pace)
-        self._room = min(self._room, 0) + (
-            earned if self.ticks_behind <= _PROMPT_TICKS else earned // 4
-        )
-        taken: dict[int, Batch] = {}
-        for number, parcel in waiting.items():
-            if number in fresh or (self._room > 0 and number < self._sifting_from):
+    async def _fetch(
+        self, parcels: dict[int, Parcel], through: float | None = None
+    ) -> dict[int, Batch | None]:
+        """Returns None for each that is lost. After an error, the old ones wait their turn."""
+        fetched: dict[int, Batch | None] = {}
+        has_failed = False
+        for number, parcel in parcels.items():
+            if not has_failed or (through is not None and parcel.is_fresh(through)):
                 try:
                     batch = parcel.batch or await asyncio.to_thread(self._holding.read, number)
+                    fetched[number] = batch
                 except OSError as error:
                     _log.warning("cannot read held receptions just now", error=str(error))
-                    self._room = 0
-                else:
-                    if batch is None:
-                        self._lost[number] = parcel
-                    taken[number] = batch or empty_batch()
-                    self._room -= 0 if number in fresh else parcel.cost
-        return taken
-
-    async def _sift(self) -> None:
-        """A run may go on in the next parcels, so what is left is sifted again with those."""
-        self._sifting_from = math.inf
-        if self.is_held_back or not self.deduplicator.has_receipts:
-            return
-        old = {n: each for n, each in self._waiting.items() if not each.is_fresh(self.through)}
-        left = sum(each.count for each in old.values() if each.sifted)
-        room = left + SIFTED_RECEPTIONS * (left < SIFTED_RECEPTIONS)
-        batches: dict[int, Batch] = {}
-        with contextlib.suppress(OSError):  # `_choose` tells of it
-            for number, parcel in old.items():
-                if room <= 0:
-                    break
-                room -= parcel.count
-                if batch := parcel.batch or await asyncio.to_thread(self._holding.read, number):
-                    batches[number] = batch
-        if not batches:
-            return
-        before = [batch.receptions for batch in batches.values()]
-        after = self.deduplicator.sift_backlog(before)
-        if 4 * sum(map(len, after)) < 3 * sum(map(len, before)) and len(batches) < len(old):
-            self._sifting_from = min((n for n in batches if not old[n].sifted), default=math.inf)
-        for (number, batch), receptions in zip(batches.items(), after, strict=True):
-            old[number].keep_only(batch._replace(receptions=receptions))
-
-    def _with_true_uptimes(self, batch: Batch, waiting: list[_Parcel]) -> Batch:
-        """An uptime says that a receiver's copies are all in this log. So it must not cover any
-        that wait, or were dropped."""
-        uptimes = batch.uptimes
-        newest = np.zeros(int(uptimes["receiver"].max(initial=0)) + 1)
-        newest[uptimes["receiver"]] = self.deduplicator.dropped_until(uptimes)
-        earliest = uptimes["since"].min(initial=math.inf)
-        for parcel in (each for each in waiting if each.time > earliest):
-            rows = parcel.receivers[parcel.receivers < len(newest)]
-            newest[rows] = np.maximum(newest[rows], parcel.time)
-        uptimes["since"] = np.maximum(uptimes["since"], newest[uptimes["receiver"]])
-        return batch._replace(uptimes=uptimes.compress(uptimes["since"] < uptimes["through"]))
-
-
-def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
-    """The batch in parts, and whether each is a backlog or a flood. A small one stays."""
-    old = batch.receptions["flags"] & (BACKLOG | EXCESS) > 0
-    if np.count_nonzero(old) < OLD_RECEPTIONS:
-        return [(batch, False)] if any(map(len, batch)) else []
-    backlog, size = batch.receptions.compress(old), OLD_RECEPTIONS
-    parts = [backlog[start : start + size].copy() for start in range(0, len(backlog), size)]
-    live = batch._replace(receptions=batch.receptions.compress(~old))
-    return [*((empty_batch()._replace(receptions=part), True) for part in parts), (live, False)]
-
-
-def _ranges(numbers: list[int]) -> list[int]:
-    """The start and end of each run of consecutive numbers."""
-    return sorted({*numbers} ^ {number + 1 for number in numbers})
+                    has_failed = True
+        return fetched

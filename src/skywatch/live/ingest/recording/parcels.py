@@ -1,0 +1,427 @@
+"""Decides what goes into each entry of the reception log, and what is held on the disk meanwhile.
+
+What a tick has read waits as numbered *parcels*: one, or several if much of it is a backlog. An
+entry takes every fresh parcel, and a limited amount of the others, oldest first. It names those
+that are still waiting, so after a crash the log says which of the held ones it lacks.
+
+If no other node has got ahead, nothing has been judged without the waiting parcels. Entries then
+go through them in order for a while, and each message keeps its place.
+
+Between entries, the oldest parcels are sifted of what other nodes have recorded meanwhile.
+
+It uses no log, no disk and no clock: `recorder.py` does what it decides, and reports back.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Final, NamedTuple, Self
+
+import numpy as np
+
+from skywatch.base.jit import Array
+from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
+from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
+from skywatch.live.ingest.recording.deduplication import Deduplicator
+
+FRESH_S: Final = 2.0
+"""A parcel that has waited longer no longer goes first."""
+IN_ORDER_S: Final = 600.0
+"""After a longer outage, the spoofs under way matter more than the oldest."""
+IN_ORDER_TICKS: Final = 75
+"""Live traffic waits no longer. What is passed over gets late verdicts, and a second look."""
+HURRIED_RECEPTIONS: Final = 30_000
+"""A log that is held back gets entries until a tick has had this many, which scorers can follow."""
+OLD_RECEPTIONS: Final = 7_000
+"""For each shard, in one entry, at a `pace` of 1. They cost scorers more than live ones."""
+SIFTED_RECEPTIONS: Final = 400_000
+"""More of a backlog, after each entry. It takes about a tenth of a second."""
+HOLD_AFTER_S: Final = 0.3
+URGENT_S: Final = 0.5
+"""What has waited longer for a receipt is held at once, since a crash may cost only a second."""
+KEPT_IN_MEMORY: Final = 1_000_000
+"""Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
+PARTING_BYTES: Final = 8 << 20
+"""A node with less room is full. This is for what its feeders send until they have left."""
+EXPOSED_TICKS: Final = 5
+"""A crash may cost a feeder only its last second. So if the disk refuses a parcel that the log has
+not taken by then, the node is full."""
+HUNG_TICKS: Final = 25
+"""So it is if the log and the disk are both this far behind, though neither has refused."""
+MOST_WAITING: Final = 80_000_000
+"""Receptions (2 GB of disk). More may wait while they take less of it than is left for storage."""
+HELD_BYTES: Final = 26
+"""For each reception, with its spare."""
+
+_PROMPT_TICKS = 2
+_EXCESS_SAVES = 0.95
+_PARCELS_PER_S = 1_000_000  # far more than any node numbers
+
+
+@dataclass(slots=True)
+class Parcel:
+    time: float  # of its tick
+    count: int
+    cost: int  # to scorers, in old receptions. They skip the excess of a flood.
+    receivers: Array  # those whose receptions it has
+    batch: Batch | None  # None while it is only on the disk
+    backlog: bool = False
+    held: bool = False
+    sifted: bool = False
+    urgent: bool = False
+    tick: int = 0  # at which it was added; these stand still in a freeze
+
+    @classmethod
+    def of(cls, time: float, batch: Batch, *, backlog: bool) -> Self:
+        receivers = np.flatnonzero(np.bincount(batch.receptions["receiver"])).astype(np.int32)
+        count, excess = len(batch.receptions), np.count_nonzero(batch.receptions["flags"] & EXCESS)
+        cost = count - int(excess * _EXCESS_SAVES)
+        return cls(time, count + len(batch.unplaced), cost, receivers, batch, backlog)
+
+    def keep_only(self, batch: Batch) -> None:
+        """Its file stays whole."""
+        left = self.of(self.time, batch, backlog=self.backlog)
+        self.count, self.cost, self.receivers = left.count, left.cost, left.receivers
+        self.batch, self.sifted = batch, True
+
+    def is_fresh(self, through: float) -> bool:
+        return not self.backlog and self.time > through - FRESH_S
+
+    def is_due(self, through: float) -> bool:
+        return self.backlog or self.time <= through
+
+
+class LostError(Exception):
+    """A parcel will never be recorded, since the disk did not give it back."""
+
+
+class Plan(NamedTuple):
+    """Of one entry. More ticks may come while its parcels are fetched from the disk."""
+
+    through: float
+    chosen: dict[int, Parcel]
+    waiting: dict[int, Parcel]  # as it was made, with those that are chosen
+    next_number: int
+
+
+class Parcels:
+    def __init__(self, every_s: float) -> None:
+        """With `every_s`, the ticks of each such period share an entry."""
+        self.through = 0.0  # the last tick
+        self.is_entry_due = False
+        self.ticks_behind = 0  # since the oldest entry that is not yet committed was due
+        self.in_order = False  # whether to hold the log's time back, rather than put live first
+        self.is_held_back, self._ticks_held_back = False, 0
+        self.stands_in = False  # for a lost machine, whose disk has the parcels that this one lacks
+        self.shards = 1
+        self.deduplicator = Deduplicator()
+        self.pace = 1.0  # of a backlog, as far as the shards have time for it
+        self.holds_all = False  # without giving the log a moment to take it
+        self.disk_refuses = False
+        self.disk_room = PARTING_BYTES  # as last seen while any parcel was held
+        self.every_s = every_s
+        self._sifting_from = math.inf  # the first parcel that the next sifting should shrink
+        self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
+        self._last = Header(0.0, 0.0, 0, 0)
+        self._more_to_come = False
+        self._is_stuck = False  # its clock is behind its log, so nothing seems to age
+        self._ticks = self._next = 0
+        self._unoffered: int | None = None  # while it has yet to see its log: its own first parcel
+        self._on_disk: list[int] = []
+        self._waiting: dict[int, Parcel] = {}
+        self._lost: dict[int, Parcel] = {}
+
+    def begin(self, last: Header | None, on_disk: list[int], now: float) -> list[int]:
+        """Carry on from the log's last entry. Returns the parcels to `inherit` from the disk.
+
+        With no entry to go by, any of them may be unrecorded. Nor does it know how far the log's
+        numbers have got, so it leaps to one that no earlier run can have reached by `now`.
+        """
+        self._on_disk, self._next = [*on_disk], max(on_disk, default=-1) + 1
+        if last is None:
+            self._next = self._unoffered = max(self._next, int(now * _PARCELS_PER_S))
+            return on_disk
+        self._follow(last)
+        return sorted({*unrecorded_parcels(last), *(n for n in on_disk if n >= next_parcel(last))})
+
+    def inherit(self, number: int, batch: Batch | None) -> None:
+        """Take what an earlier run held, or None if the disk has lost it."""
+        if batch:
+            time = float(batch.receptions["server_time"].max(initial=0.0))
+            parcel = Parcel.of(time, batch, backlog=True)
+            self._waiting[number] = replace(parcel, batch=None, held=True)
+        else:
+            self._lost[number] = Parcel.of(0.0, empty_batch(), backlog=True)
+
+    def inherit_unread(self, number: int) -> None:
+        """It is tried again in its turn, and counts as one reception until then."""
+        unread = Parcel.of(0.0, empty_batch(), backlog=True)
+        self._waiting[number] = replace(unread, count=1, batch=None, held=True)
+
+    def resume(self, last: Header) -> None:
+        """Carry on after another writer. The log also shows what became of an entry in flight."""
+        first_unknown, named = next_parcel(last), {*unrecorded_parcels(last)}
+
+        def unrecorded(parcels: dict[int, Parcel]) -> dict[int, Parcel]:
+            return {n: it for n, it in parcels.items() if n >= first_unknown or n in named}
+
+        if self._unoffered is None:
+            for parcel in self._waiting.values():
+                parcel.backlog = True  # the log's time has gone on without it
+        else:
+            first_unknown, self._unoffered = min(first_unknown, self._unoffered), None
+            self._lost = unrecorded(self._lost)
+            for number in named - self._waiting.keys():
+                self.inherit(number, None)
+        self._waiting, self.is_held_back = unrecorded(self._waiting), False
+        self._follow(last)
+
+    def _follow(self, last: Header) -> None:
+        self._last, self.through = last, max(self.through, last.through)
+        self._next = max(self._next, next_parcel(last))
+
+    def add(self, batch: Batch, through: float, more_to_come: bool) -> range:
+        """Take a tick's batch. Returns the numbers of its parcels.
+
+        With `more_to_come`, older receptions may not have been read yet.
+        """
+        first = self._next
+        before = self.through
+        self._is_stuck = through <= before
+        self.through, self._more_to_come = max(through, self.through), more_to_come
+        for part, backlog in _parcels_of(batch):
+            parcel = self._waiting[self._next] = Parcel.of(self.through, part, backlog=backlog)
+            parcel.urgent, parcel.tick = self.deduplicator.waited_s > URGENT_S, self._ticks
+            self._next += 1
+        self._ticks += 1
+        if self._is_stuck or not self.every_s or self._period_of(through) > self._period_of(before):
+            self.is_entry_due = True
+        if self.ticks_behind or self.is_entry_due:
+            self.ticks_behind += 1
+        return range(first, self._next)
+
+    def with_receiver(self, parcels: range, receiver: int) -> Sequence[int]:
+        """Those of a tick that has just been added which may have that receiver's receptions."""
+        if len(parcels) == 1:
+            return parcels
+        return [number for number in parcels if receiver in self._waiting[number].receivers]
+
+    def is_waiting(self, number: int) -> bool:
+        return number in self._waiting
+
+    def is_recorded(self, parcels: Sequence[int]) -> bool:
+        """Raises LostError if they never will all be."""
+        if not self._lost.keys().isdisjoint(parcels):
+            raise LostError
+        return self._waiting.keys().isdisjoint(parcels)
+
+    @property
+    def oldest(self) -> float:
+        """When the first of all that waits was read, as far as is known."""
+        return min((each.time for each in self._waiting.values() if each.time), default=math.inf)
+
+    @property
+    def has_seen_log(self) -> bool:
+        return self._unoffered is None
+
+    @property
+    def waiting(self) -> int:
+        """How many receptions are unrecorded."""
+        return sum(parcel.count for parcel in list(self._waiting.values()))
+
+    @property
+    def unrecorded(self) -> set[int]:
+        return {*self._waiting}
+
+    @property
+    def lost(self) -> int:
+        """How many parcels the disk has not given back."""
+        return 0 if self.stands_in or not self.has_seen_log else len(self._lost)
+
+    @property
+    def is_safe(self) -> bool:
+        """Whether all that waits would outlast this process."""
+        return all(parcel.held for parcel in self._waiting.values())
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._waiting
+
+    @property
+    def backlog(self) -> int:
+        """How many receptions wait behind the live ones. They are on this node's disk alone."""
+        parcels = self._waiting.values()
+        return sum(parcel.count for parcel in parcels if not parcel.is_fresh(self.through))
+
+    @property
+    def has_backlog(self) -> bool:
+        """As the log last told the shards."""
+        return self._last.backlog
+
+    @property
+    def is_full(self) -> bool:
+        """Whether more receptions might be kept neither by the log nor by the disk."""
+        parcels = self._waiting.values()
+        waited = self._ticks - min((each.tick for each in parcels), default=self._ticks)
+        unheld = (each.tick for each in parcels if not each.held)
+        exposed = self._ticks - min(unheld, default=self._ticks)
+        most = max(MOST_WAITING, self.disk_room // HELD_BYTES)
+        return (
+            (self.disk_refuses and exposed > EXPOSED_TICKS)
+            or min(exposed, self.ticks_behind) > HUNG_TICKS
+            or (self.disk_room < PARTING_BYTES and waited > EXPOSED_TICKS)
+            or self.waiting > most
+        )
+
+    @property
+    def has_news(self) -> bool:
+        """Whether the log needs an entry. Otherwise a watermark will do."""
+        return bool(self._waiting) or self._more_to_come or self._last.backlog
+
+    @property
+    def uses_disk(self) -> bool:
+        return bool(self._on_disk)
+
+    def to_hold(self) -> list[tuple[int, Parcel]]:
+        """Returns those that have been only in memory for too long."""
+        is_prompt = self.ticks_behind <= _PROMPT_TICKS
+        since = self.through - max(HOLD_AFTER_S, is_prompt * self.every_s - 0.01)
+        since = math.inf if self.holds_all or (self._is_stuck and not is_prompt) else since
+        return [
+            (number, parcel)
+            for number, parcel in self._waiting.items()
+            if not parcel.held and (parcel.backlog or parcel.urgent or parcel.time < since)
+        ]
+
+    def note_held(self, number: int) -> None:
+        self._on_disk.append(number)
+        if number in self._waiting:
+            self._waiting[number].held = True
+
+    def pop_released(self) -> list[int]:
+        """Returns the parcels on the disk that the log has taken since the last call."""
+        recorded = [number for number in self._on_disk if number not in self._waiting]
+        self._on_disk = [number for number in self._on_disk if number in self._waiting]
+        return recorded
+
+    def free_memory(self) -> None:
+        kept = 0
+        for parcel in self._waiting.values():
+            if parcel.held and parcel.batch and not parcel.is_fresh(self.through):
+                kept += parcel.count
+                if kept > KEPT_IN_MEMORY:
+                    parcel.batch = None
+
+    def plan_entry(self) -> Plan:
+        """Returns what the next entry is to take. A slow log gets a quarter as many old ones."""
+        through, chosen = self._next_through(), {}
+        self.is_held_back = through < self.through
+        earned = math.ceil(OLD_RECEPTIONS * self.shards * self.pace)
+        self._room = min(self._room, 0) + (
+            earned if self.ticks_behind <= _PROMPT_TICKS else earned // 4
+        )
+        for number, parcel in self._waiting.items():
+            is_fresh, has_room = parcel.is_fresh(through), self._room > 0
+            if parcel.is_due(through) and (is_fresh or (has_room and number < self._sifting_from)):
+                chosen[number] = parcel
+                self._room -= 0 if is_fresh else parcel.cost
+        return Plan(through, chosen, dict(self._waiting), self._next)
+
+    def make_entry(self, plan: Plan, fetched: dict[int, Batch | None]) -> tuple[Header, Batch]:
+        """`fetched` has None for a parcel that is lost, and leaves out one that is to wait."""
+        self._lost |= {n: plan.chosen[n] for n, batch in fetched.items() if batch is None}
+        left = {n: parcel for n, parcel in plan.waiting.items() if n not in fetched}
+        passed = [parcel for parcel in left.values() if parcel.is_due(plan.through)]
+        parcels = [plan.next_number, *_ranges([*left, *(self._lost if self.stands_in else ())])]
+        whole = joined(batch or empty_batch() for batch in fetched.values())
+        batch = self._with_true_uptimes(whole, [*passed, *self._lost.values()])
+        first_id, count = self._last.first_id + self._last.count, len(batch.receptions)
+        backlog = bool(passed) or self._more_to_come
+        return Header(self._last.through, plan.through, first_id, count, parcels, backlog), batch
+
+    def note_committed(self, header: Header, numbers: list[int]) -> None:
+        self._last = header
+        for number in numbers:
+            del self._waiting[number]
+
+    def may_hurry(self, count: int) -> bool:
+        """Whether another entry is to follow at once, after so many receptions in this turn."""
+        return self.is_held_back and count < HURRIED_RECEPTIONS and not self.is_entry_due
+
+    def begin_turn(self) -> int:
+        """The log is about to get the entry that is due. Returns how many ticks that makes up."""
+        self.is_entry_due = False
+        self.is_held_back &= self.has_news
+        return self.ticks_behind
+
+    def end_turn(self, ticks: int) -> None:
+        self._ticks_held_back = (self._ticks_held_back + 1) * self.is_held_back
+        self.ticks_behind = self.ticks_behind - ticks if self.is_entry_due else 0
+
+    def to_sift(self) -> dict[int, Parcel]:
+        """A run may go on in the next parcels, so what is left is sifted again with those."""
+        self._sifting_from = math.inf
+        if self.is_held_back or not self.deduplicator.has_receipts:
+            return {}
+        old, chosen = self._old(), {}
+        left = sum(each.count for each in old.values() if each.sifted)
+        room = left + SIFTED_RECEPTIONS * (left < SIFTED_RECEPTIONS)
+        for number, parcel in old.items():
+            if room <= 0:
+                break
+            chosen[number], room = parcel, room - parcel.count
+        return chosen
+
+    def sift(self, batches: dict[int, Batch]) -> None:
+        """Drops what other nodes have recorded from these, which `to_sift` chose."""
+        old = self._old()
+        before = [batch.receptions for batch in batches.values()]
+        after = self.deduplicator.sift_backlog(before)
+        if 4 * sum(map(len, after)) < 3 * sum(map(len, before)) and len(batches) < len(old):
+            self._sifting_from = min((n for n in batches if not old[n].sifted), default=math.inf)
+        for (number, batch), receptions in zip(batches.items(), after, strict=True):
+            old[number].keep_only(batch._replace(receptions=receptions))
+
+    def _old(self) -> dict[int, Parcel]:
+        return {n: each for n, each in self._waiting.items() if not each.is_fresh(self.through)}
+
+    def _period_of(self, through: float) -> float:
+        return (through + 0.01) // self.every_s
+
+    def _next_through(self) -> float:
+        """In order, an entry goes no further than keeps all of its parcels fresh."""
+        times = [each.time for each in self._waiting.values() if not each.backlog]
+        ahead = [time for time in times if time > self._last.through]
+        in_order = self.in_order and self._ticks_held_back < IN_ORDER_TICKS
+        if not in_order or not ahead or ahead[0] < self.through - IN_ORDER_S:
+            return self.through
+        return max(time for time in (*ahead, self.through) if time - FRESH_S < ahead[0])
+
+    def _with_true_uptimes(self, batch: Batch, waiting: list[Parcel]) -> Batch:
+        """An uptime says that a receiver's copies are all in this log. So it must not cover any
+        that wait, or were dropped."""
+        uptimes = batch.uptimes
+        newest = np.zeros(int(uptimes["receiver"].max(initial=0)) + 1)
+        newest[uptimes["receiver"]] = self.deduplicator.dropped_until(uptimes)
+        earliest = uptimes["since"].min(initial=math.inf)
+        for parcel in (each for each in waiting if each.time > earliest):
+            rows = parcel.receivers[parcel.receivers < len(newest)]
+            newest[rows] = np.maximum(newest[rows], parcel.time)
+        uptimes["since"] = np.maximum(uptimes["since"], newest[uptimes["receiver"]])
+        return batch._replace(uptimes=uptimes.compress(uptimes["since"] < uptimes["through"]))
+
+
+def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
+    """The batch in parts, and whether each is a backlog or a flood. A small one stays."""
+    old = batch.receptions["flags"] & (BACKLOG | EXCESS) > 0
+    if np.count_nonzero(old) < OLD_RECEPTIONS:
+        return [(batch, False)] if any(map(len, batch)) else []
+    backlog, size = batch.receptions.compress(old), OLD_RECEPTIONS
+    parts = [backlog[start : start + size].copy() for start in range(0, len(backlog), size)]
+    live = batch._replace(receptions=batch.receptions.compress(~old))
+    return [*((empty_batch()._replace(receptions=part), True) for part in parts), (live, False)]
+
+
+def _ranges(numbers: list[int]) -> list[int]:
+    """The start and end of each run of consecutive numbers."""
+    return sorted({*numbers} ^ {number + 1 for number in numbers})
