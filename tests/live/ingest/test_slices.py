@@ -203,3 +203,15 @@ def test_a_writer_whose_answers_are_slow_is_not_taken_for_dead():
         return await read_all(world)
 
     assert simulate(scenario, 0)["whole"] <= 10  # before its first pulse gets through
+
+
+def test_a_reader_that_is_far_behind_a_dead_writer_catches_up():
+    async def scenario(world):
+        world.has_every_log = False
+        writer = world.spawn("a", ingest)
+        await asyncio.sleep(30)
+        writer.kill()
+        async with asyncio.timeout(slices.PATIENCE_S + 5):  # the log has 20 s of entries
+            return await read_all(world)
+
+    assert simulate(scenario, 0)["whole"] == ENTRIES

@@ -158,12 +158,14 @@ async def follow_slices(
 ) -> AsyncGenerator[Entry, None]:
     """Like the log's `follow`, but an entry's data may decode only for this shard."""
     log, machine = await store.log(reception_log(ingest)), ""
+    now = asyncio.get_running_loop().time
+    answered_at = now()
 
     def reads_whole() -> bool:
         return store.has_every_log and shards <= _MOST_WHOLE_SHARDS
 
     async def ask(most_bytes: int) -> _Answer | None:
-        nonlocal machine
+        nonlocal machine, answered_at
         if reads_whole():
             return None
         request = msgspec.msgpack.encode(_Request(first, shard, shards, most_bytes))
@@ -174,12 +176,12 @@ async def follow_slices(
         except TimeoutError:
             return None
         answer = msgspec.msgpack.decode(data, type=_Answer)
-        machine = answer.machine
+        machine, answered_at = answer.machine, now()
         return answer
 
     async def left_behind() -> _Answer | None:
         """The last few entries of a writer that has fallen silent. One whose answers are only slow
-        still has a pulse, however late that comes. None if there are more than a few."""
+        still has a pulse, however late that comes. None once patience has ended, with more left."""
         async with store.bus.subscribe(_pulse_of(ingest)) as pulses:
             with suppress(TimeoutError):
                 while True:
@@ -190,7 +192,8 @@ async def follow_slices(
                 async with asyncio.timeout(_PULSE_S):
                     while len(left) < _MOST_LEFT:
                         left.append((await anext(entries)).data)
-        return _Answer(machine, left) if len(left) < _MOST_LEFT else None
+        gives_up = len(left) == _MOST_LEFT and now() > answered_at + PATIENCE_S
+        return None if gives_up else _Answer(machine, left)
 
     async def fetch() -> _Answer | None:
         """A probe's answer queues behind the slices. If it comes alone, they were lost."""
