@@ -10,6 +10,7 @@ nothing of how a node works, so they hold for any way of sharing a receiver's tw
 import asyncio
 import contextlib
 import contextvars
+import errno
 import math
 import random
 import socket
@@ -40,7 +41,8 @@ from tests.storage.log.virtual import Process
 from tests.support.cluster import uuid_of
 
 RECEIVERS = 6
-FAULTS = "crash", "stop", "freeze", "cut", "one way", "server", "no majority", "no server", "slow"
+NODE_FAULTS = "crash", "stop", "freeze", "disk"
+FAULTS = *NODE_FAULTS, "cut", "one way", "server", "no majority", "no server", "slow"
 _WAKING_S = 3.2  # a node that was frozen asks who may feed, and for its receipts, before it reads
 _LIFE = contextvars.ContextVar("life", default=None)
 
@@ -78,19 +80,23 @@ class Life:
     sockets: list = field(default_factory=list)
     tasks: list = field(default_factory=list)
     freezes: list = field(default_factory=list)  # the start and end of each
+    refusals: list = field(default_factory=list)  # the same, for when its disk takes nothing
     crashed: float = math.inf
 
     def may_keep_in_memory(self, written):
         """Whether what was written to it then may take over a second to be safe, or be lost."""
         is_frozen = any(start - 1 < written < end + _WAKING_S for start, end in self.freezes)
-        return is_frozen or written > self.crashed - 1
+        has_no_disk = any(start - 1 < written < end for start, end in self.refusals)
+        return is_frozen or has_no_disk or written > self.crashed - 1
 
     def may_lose(self, written):
-        woke = (start for start, end in self.freezes if start < self.crashed < end + _WAKING_S)
-        began = min(woke, default=self.crashed)
-        for start, end in reversed(self.freezes):
-            began = start if start < began < end + _WAKING_S else began
-        return written > began - 1
+        """A crash costs the last second in which the node could read, and keep what it read."""
+        able_until = self.crashed
+        spells = [(start, end + _WAKING_S) for start, end in self.freezes]
+        spells += [(start, end + 1) for start, end in self.refusals]
+        for start, end in sorted(spells, reverse=True):
+            able_until = start if start < able_until < end else able_until
+        return written > able_until - 1
 
 
 @dataclass(eq=False)
@@ -210,7 +216,7 @@ class Cluster:
     async def harm(self, kind, index, lasts_s):
         world, machine = self.world, self.specs[index].machine
         others = [each for each in MACHINES if each != machine]
-        if kind in ("crash", "stop", "freeze"):
+        if kind in NODE_FAULTS:
             if index not in self._harmed:
                 self._harmed.add(index)
                 self.story.append((round(now() - START, 2), kind, index, round(lasts_s, 2)))
@@ -237,6 +243,9 @@ class Cluster:
             life.process.freeze()
             await asyncio.sleep(lasts_s)
             life.process.thaw()
+        elif kind == "disk":
+            life.refusals.append((now(), now() + lasts_s))
+            await asyncio.sleep(lasts_s)
         else:
             await (self.crash if kind == "crash" else self.stop)(index)
             await asyncio.sleep(lasts_s / 4)
@@ -338,6 +347,8 @@ def simulate(scenario, seed, folder):
     cluster, hold, append = Cluster(seed, folder), Holding.hold, Writer.append
 
     def held(holding, number, batch):
+        if any(start <= now() < end for start, end in _LIFE.get().refusals):
+            raise OSError(errno.EIO, "Input/output error")
         hold(holding, number, batch)
         cluster.note_kept(batch.receptions)
 

@@ -1,3 +1,4 @@
+import contextlib
 import os
 import signal
 import socket
@@ -7,6 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.core.intake.streams import hello
+from tests.live.ingest.test_full_disk import held
 from tests.live.ingest.test_node import messages
 from tests.support.cluster import Cluster, is_gone, uuid_of, wait_until, write_inputs
 
@@ -29,3 +31,25 @@ def test_a_second_sigterm_does_not_cut_the_farewell_short(tmp_path):
         wait_until(lambda: is_gone(pid))
         cluster.run("export", "receptions", "--out", tmp_path / "export.parquet")
     assert pq.read_metadata(tmp_path / "export.parquet").num_rows == 10
+
+
+def test_a_node_that_restarts_with_no_storage_server_holds_for_its_feeders(tmp_path):
+    def can_feed(serials):
+        with contextlib.suppress(ConnectionError), socket.create_connection(address) as feeder:
+            feeder.sendall(hello(uuid_of("r0")) + messages(serials))
+            return True
+
+    servers = "storage-0", "storage-1", "storage-2"
+    with Cluster.up(tmp_path / "cluster", *write_inputs(tmp_path), "--no-restart") as cluster:
+        host, port = cluster.status()["feed"][0].rsplit(":", 1)
+        address, (folder,) = (host, int(port)), cluster.folder.glob("*/ingest-0")
+        cluster.kill(*servers)
+        for run in range(2):
+            cluster.kill("ingest-0")
+            cluster.start("ingest-0")
+            wait_until(lambda run=run: can_feed(range(10 * run, 10 * run + 10)))
+            wait_until(lambda run=run: len(held(folder)) == 10 * run + 10)
+        cluster.start(*servers)
+        cluster.wait_ready()
+        cluster.run("export", "receptions", "--out", tmp_path / "export.parquet")
+    assert pq.read_metadata(tmp_path / "export.parquet").num_rows == 20
