@@ -14,7 +14,8 @@ from skywatch.base.errors import SkywatchError
 from skywatch.cluster.config import Machine, Role
 from skywatch.cluster.health import DRAINED, SHARE_OF, ClusterStatus, MachineStatus, NodeStatus
 from skywatch.cluster.planning import changes, plan
-from skywatch.cluster.planning.healing import Sighting, next_layout
+from skywatch.cluster.planning.healing import Sighting, next_layout, unfinished
+from skywatch.cluster.planning.storing import FEWEST_MACHINES
 from skywatch.history.archive.placement import holders
 from skywatch.live.ingest import draining
 from tests.cluster.test_datacenters import machines
@@ -119,7 +120,7 @@ class World:
 
     def control(self):
         overdue = [name for name, at in self.down.items() if self.step - at > OVERDUE_STEPS]
-        moved = [machine.name for machine in changes.staying(self.layout)]
+        moved = {*self.layout.servers} - {*changes.spare_servers(self.layout)}
         holding = moved if self.rng.random() < 0.5 else None
         seen = Sighting({name: self.status(name) for name in self.alive}, overdue, holding)
         self.change_to(next_layout(self.layout, seen))
@@ -149,12 +150,13 @@ def test_nothing_is_given_up_as_commands_overlap_with_faults(seed):
             acts = [world.work, world.control, world.command, world.fail]
             world.rng.choices(acts, [2, 3, 2, 1])[0]()
         world.rest(2 * OVERDUE_STEPS)
-        if len(world.alive) >= plan.REPLICAS:
+        if len(world.alive) >= FEWEST_MACHINES:
             assert world.takes_feeders()
     world.down.clear()
     world.rest(2 * len(SEGMENTS))
     layout = world.layout
-    assert not (layout.leavers or layout.lost or layout.balancing)
+    assert not (layout.leavers or layout.lost or layout.balancing or unfinished(layout))
     assert world.served() == {*SEGMENTS}
     assert logs <= {node.name for node in layout.nodes}
-    assert all(len(layout.group(Role.SCORER, shard)) == 2 for shard in range(layout.shards))
+    for shard in range(layout.shards):
+        assert layout.survives < len({n.machine for n in layout.group(Role.SCORER, shard)}) <= 3

@@ -1,6 +1,5 @@
 """A cluster is spread over its data centres, and carries on without any one of them."""
 
-import itertools
 import random
 import signal
 from collections import Counter
@@ -19,6 +18,7 @@ from skywatch.storage.log.server import moving
 from skywatch.testbed.simulator.saving import write_world
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.cluster.live import SMALL, Run, check_export, check_order
+from tests.cluster.settling import settled
 from tests.cluster.test_plan import without_machine
 from tests.support.cluster import Cluster, write_operators
 
@@ -37,13 +37,16 @@ def access(layout):
 def assert_any_one_could_be_lost(layout):
     places = layout.places
     for log in LOGS:
-        assert len({places[machine] for machine in access(layout).holders_of(log)}) == 3
+        held = Counter(places[machine] for machine in access(layout).holders_of(log))
+        assert held.total() == layout.replicas and max(held.values()) <= layout.survives
     for segment in range(40):
         copies = holders(layout.with_role(Role.ARCHIVER), segment, places)
         assert len({places[archiver.machine] for archiver in copies}) == 3
     for node in layout.nodes:
         if node.role in PAIRED:
-            assert len({places[each.machine] for each in layout.group(node.role, node.index)}) == 2
+            group = layout.group(node.role, node.index)
+            assert len({each.machine for each in group}) == len(group)
+            assert len({places[each.machine] for each in group}) > layout.survives
     for port in ("feed", "api"):
         assert {places[n.machine] for n in layout.nodes if port in n.ports} == {*places.values()}
 
@@ -71,7 +74,7 @@ def test_everything_is_spread_whatever_the_order_and_after_any_change(seed):
                 changes.with_datacenters(layout, {name: rng.choice("abcdef")}),
                 changes.with_replacement(layout, Machine(name, new.host, 7400, new.datacenter)),
             ]
-        layout = rng.choice(choices)
+        layout = settled(rng.choice(choices))
 
 
 def test_equal_data_centres_share_the_work_evenly_though_listed_one_after_another():
@@ -79,34 +82,26 @@ def test_equal_data_centres_share_the_work_evenly_though_listed_one_after_anothe
     for role in (Role.SCORER, Role.INGEST, Role.GATEWAY):
         counts = Counter(node.machine for node in layout.with_role(role))
         assert len(counts) == 12 and len(set(counts.values())) == 1
+    homes = Counter(access(layout).home_of(machine) for machine in layout.places)
+    assert homes == dict.fromkeys(layout.servers, 2)
     for shard in range(layout.shards):
         writer = layout.group(Role.SCORER, shard)[0]
-        assert writer.machine in access(layout).holders_of(f"shard-0-{shard}")
+        assert access(layout).home_of(writer.machine) in access(layout).holders_of(
+            f"shard-0-{shard}"
+        )
 
 
 def test_a_new_log_passes_over_an_absent_machine_but_not_an_absent_data_centre():
-    servers = access(plan.plan(machines("abcabc"), 40))
+    servers = access(plan.plan(machines("abcabc"), 40))._replace(replicas=3)
     assert servers.holders_of("shard-0-0", absent={"m1"}) == ["m0", "m2", "m4"]
     assert servers.holders_of("shard-0-0", absent={"m1", "m4"}) == ["m0", "m2", "m1"]
 
 
-def test_on_nine_machines_the_busy_logs_share_no_route_and_load_all_alike():
+def test_six_servers_hold_as_many_replicas_of_the_busy_logs():
     servers = access(plan.plan(machines("aaabbbccc"), 4000))
-    held = [
-        sorted(servers.holders_of(f"{kind}-{number}", aside=kind == "checkpoints-0"))
-        for kind in ("receptions", "shard-0", "checkpoints-0")
-        for number in range(3)
-    ]
-    assert set(Counter(itertools.chain(*held)).values()) == {3}
-    assert len({route for each in held for route in itertools.combinations(each, 2)}) == 27
-
-
-def test_checkpoints_share_no_route_with_ticks_while_there_are_machines_to_spare():
-    servers = access(plan.plan(machines("aaabbbccc"), 4000))
-    for shard, other in itertools.product(range(3), repeat=2):
-        checkpoints = servers.holders_of(f"checkpoints-0-{shard}", aside=True)
-        assert len({servers.places[machine] for machine in checkpoints}) == 3
-        assert len({*checkpoints} & {*servers.holders_of(f"shard-0-{other}")}) < 2
+    for kind in ("receptions", "shard-0", "checkpoints-0"):
+        held = (servers.holders_of(f"{kind}-{n}", aside=kind == "checkpoints-0") for n in range(6))
+        assert [*Counter(machine for each in held for machine in each).values()] == [5] * 6
 
 
 def test_replicas_are_moved_apart_then_evened_out_and_stay_apart():
@@ -130,7 +125,7 @@ def test_parting_a_pair_never_stops_its_only_live_node(dead):
     for node in old.with_role(Role.SCORER) + old.with_role(Role.DISPATCHER):
         alive = [each for each in old.group(node.role, node.index) if each.machine != dead]
         assert any(each in new.nodes for each in alive)
-        assert len({new.places[each.machine] for each in new.group(node.role, node.index)}) == 2
+        assert len({new.places[each.machine] for each in new.group(node.role, node.index)}) == 3
 
 
 def test_every_machine_has_a_data_centre_or_none_has():
@@ -151,6 +146,7 @@ def test_every_machine_has_a_data_centre_or_none_has():
         ("aaa", "verdicts would stop if a were lost"),
         ("aabb", "verdicts would stop if a or b were lost"),
         ("abca", "a has 2 of the 4 machines"),
+        ("aaaaaabbc", ""),
     ],
 )
 def test_what_is_not_survived_is_said(datacenters, told):

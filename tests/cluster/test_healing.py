@@ -11,47 +11,18 @@ import pyarrow.parquet as pq
 import pytest
 
 from skywatch.cluster.config import Machine, Role
-from skywatch.cluster.health import DRAINED, FAILED_DISK, SHARE_OF, MachineStatus, NodeStatus
+from skywatch.cluster.health import FAILED_DISK
 from skywatch.cluster.planning import changes, plan
-from skywatch.cluster.planning.healing import Sighting, next_layout
+from skywatch.cluster.planning.healing import next_layout
 from skywatch.testbed.simulator.saving import write_world
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.cluster.live import SMALL, Run, check_order
+from tests.cluster.settling import settled, sighting
 from tests.cluster.test_datacenters import assert_any_one_could_be_lost, machines
 from tests.cluster.test_machines import Fleet
 from tests.cluster.test_plan import addresses
 from tests.live.ingest.test_node import messages
 from tests.support.cluster import skywatch, uuid_of, wait_until, write_inputs
-
-
-def sighting(layout, dead=(), unwell=()):
-    def status(name):
-        nodes = [
-            NodeStatus(
-                ["starting"] * (node.name in unwell),
-                {DRAINED: "yes", SHARE_OF: layout.version},
-                name=node.name,
-                role=node.role,
-                machine=name,
-                pid=1,
-                data_dir=None,
-            )
-            for node in layout.nodes
-            if node.machine == name
-        ]
-        return MachineStatus(name=name, nodes=nodes, layout_version=layout.version)
-
-    alive = {m.name: status(m.name) for m in layout.known_machines if m.name not in dead}
-    return Sighting(alive, overdue=dead, holding=[m.name for m in changes.staying(layout)])
-
-
-def settled(layout, dead=()):
-    for _ in range(100):
-        before, layout = layout, next_layout(layout, sighting(layout, dead))
-        if layout == before:
-            return layout
-        assert layout.version > before.version
-    pytest.fail("the layout never settled")
 
 
 @pytest.mark.parametrize("seed", range(60))

@@ -56,7 +56,8 @@ def test_names_and_addresses_are_unique(hosts, receivers):
 
 def test_a_dead_machines_shards_go_to_different_machines():
     layout = plan(machines(12), 50_000, shards=24)
-    pairs = [tuple(n.machine for n in layout.group(Role.SCORER, s)) for s in range(layout.shards)]
+    groups = [layout.group(Role.SCORER, shard) for shard in range(layout.shards)]
+    pairs = [(writer.machine, standby.machine) for writer, standby, _reserve in groups]
     assert set(Counter(active for active, _ in pairs).values()) == {2}
     assert len(set(pairs)) == len(pairs)
 
@@ -67,8 +68,8 @@ def test_a_large_cluster_gives_every_machine_the_same_busy_nodes(count):
     for machine in layout.machines:
         roles = Counter(node.role for node in layout.nodes if node.machine == machine.name)
         busy = [roles[role] for role in (Role.INGEST, Role.SCORER, Role.GATEWAY, Role.ARCHIVER)]
-        assert busy == [1, 2, 1, 1]
-        assert roles.total() <= 8
+        assert busy == [1, 3, 1, 1]
+        assert roles.total() <= 10
 
 
 def test_a_cluster_planned_with_three_archivers_gets_one_on_every_machine():

@@ -42,12 +42,25 @@ def print_status(status: ClusterStatus) -> None:
         for kind in ("feed", "relay", "api"):
             _console.print(f"{kind:6}", *getattr(status, kind))
         _console.print()
+    if status.may_fail is not None:
+        _console.print(_in_words(status.may_fail), end=" ")
+        _console.print(
+            "Safe to restart, one at a time:", ", ".join(status.safe_to_restart) or "none"
+        )
     for alarm in status.alarms:
         _console.print(f"Alarm: {alarm}", style="yellow")
     if status.ready:
         _console.print("Ready: the cluster could take a failure at full speed.", style="green")
     else:
         _console.print("Not ready:", *status.problems, sep="\n  ", style="red")
+
+
+def _in_words(may_fail: int) -> str:
+    if may_fail < 0:
+        return "Verdicts or alerts may have stopped."
+    if not may_fail:
+        return "One more failure could stop verdicts or alerts."
+    return "Any one machine may fail." if may_fail == 1 else f"Any {may_fail} machines may fail."
 
 
 def _node_row(node: NodeStatus) -> Sequence[object]:

@@ -8,7 +8,7 @@ from typing import Final
 
 import click
 
-from skywatch.base.errors import InputError
+from skywatch.base.errors import InputError, SkywatchError
 from skywatch.base.private import write_private
 from skywatch.cli._authority import authority_key, authority_option, tls_of
 from skywatch.cli._cluster import LocationType, MachineType, config_option
@@ -140,6 +140,22 @@ def heal(config: Config, after: int | None, never: bool) -> None:
     click.echo(f"A dead machine is replaced after {wait_s:g} s." if wait_s else "Healing is off.")
 
 
+@command.command()
+@click.argument("name")
+@config_option
+@click.option("--wait", is_flag=True, help="Wait until it is, instead of failing.")
+def safe(name: str, config: Config, wait: bool) -> None:
+    """Succeed only if verdicts and alerts would go on without this machine, as in a restart."""
+    config.layout.machine(name)
+    while name not in (status := read_status(config)).safe_to_restart:
+        cause = status.problems[0] if status.problems else "this machine runs an earlier release"
+        if not wait:
+            raise SkywatchError(f"without {name}, verdicts or alerts could stop now: {cause}")
+        _say(f"Waiting: {cause}")
+        time.sleep(_LOOK_S)
+    click.echo(f"{name} may be restarted now.")
+
+
 def _want(config: Config, change: Callable[[Layout], Layout]) -> Layout:
     return config_now(config, commit(config, lambda now: edits.rearrange(now, change))).layout
 
@@ -154,7 +170,7 @@ def _wait_until(
     async def watch() -> None:
         async with connect(config) as (store, registry):
             while not is_done((now := config_now(config, registry)).layout):
-                store.links.learn(access_of(now).servers)
+                store.links.learn(access_of(now))
                 status = await asyncio.to_thread(read_status, config)
                 check(now.layout, status)
                 for problem in status.problems[:1]:

@@ -5,6 +5,7 @@ import click
 from skywatch.cli._cluster import config_option
 from skywatch.cluster.config import Config
 from skywatch.cluster.resharding import reshard
+from skywatch.cluster.supervision.control import read_status
 from skywatch.live.scoring.checkpoints import bring_up_to_date
 
 
@@ -16,5 +17,8 @@ def command(shards: int, config: Config) -> None:
 
     Every aircraft keeps its order and its incident.
     """
-    asyncio.run(reshard(config, shards, bring_up_to_date))
+    status = read_status(config)
+    running = {node.machine for node in status.nodes if node.is_running}
+    down = {node.machine for node in status.nodes} - running if status.may_fail is not None else ()
+    asyncio.run(reshard(config, shards, bring_up_to_date, down))
     click.echo("The scorers are restarting. `skywatch status` is ready once they are done.")

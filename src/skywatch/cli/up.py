@@ -23,8 +23,8 @@ from skywatch.live.delivery.operators import read_operators
 @click.option("--operators", "operators_file", type=EXISTING_FILE, required=True, help="GeoJSON.")
 @model_option
 @restart_option
-@click.option("--machines", type=click.IntRange(3, 15), help="Groups of nodes. By default, three.")
-@click.option("--datacenters", type=click.IntRange(1, 15), help="To share those groups among.")
+@click.option("--machines", type=click.IntRange(3), help="Groups of nodes. By default, three.")
+@click.option("--datacenters", type=click.IntRange(1), help="To share those groups among.")
 def command(
     folder: Path,
     receivers_file: Path,

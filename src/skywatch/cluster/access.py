@@ -40,8 +40,11 @@ def access_of(config: Config) -> Access:
             machine.datacenter,
         )
         for machine in in_turn(layout.machines)
+        if machine.name in ports
     )
-    return Access(servers, config.password, config.tls, config.listen, layout.admitted_keys)
+    computing = {name: place for name, place in layout.places.items() if name not in ports}
+    secrets = config.password, config.tls, config.listen, layout.admitted_keys
+    return Access(servers, *secrets, layout.replicas, computing)
 
 
 def administrator() -> str:

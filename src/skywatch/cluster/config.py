@@ -1,6 +1,6 @@
 """A cluster's configuration: its machines, their nodes, its logs and its credentials.
 
-A node reads it once, at start. When the machines change, the keepers are restarted one at a time;
+A node reads it once, at start. When the servers change, the keepers are restarted one at a time;
 when the shards change, the scorers are. The others find the new layout in the registry.
 """
 
@@ -69,7 +69,7 @@ def in_turn(machines: Iterable[Machine]) -> list[Machine]:
 class NodeSpec(msgspec.Struct, frozen=True):
     """One process.
 
-    Nodes with the same role and index are a group in different places: a shard's two scorers,
+    Nodes with the same role and index are a group in different places: a shard's scorers,
     the calibrators, the learners, the dispatchers, the archivers. The first is the one that
     should be active. Each node of another role has an index of its own.
     """
@@ -82,10 +82,11 @@ class NodeSpec(msgspec.Struct, frozen=True):
 
 
 class Lost(msgspec.Struct, frozen=True):
-    """A machine that stayed dead, so that others took its work. It gets that back if it returns."""
+    """A machine that stayed dead or unfit, so that others took its work until it returns."""
 
     machine: Machine
     nodes: list[NodeSpec]
+    ailment: str = ""  # if it was running
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -104,6 +105,7 @@ class Layout(msgspec.Struct, frozen=True):
     edition: int = 1  # of the formats that are written; see `base/edition.py`
     keys: dict[str, list[str]] = {}  # by machine: the ids of its TLS keys. See `admitted_keys`.
     rotation: int = 0  # while one is unfinished, the version at which its newest run began
+    replicas: int = 3  # of each lane. While their number changes, this is the larger.
 
     @property
     def admitted_keys(self) -> tuple[str, ...]:
@@ -147,6 +149,16 @@ class Layout(msgspec.Struct, frozen=True):
     @property
     def places(self) -> dict[str, str]:
         return {machine.name: machine.place for machine in self.machines}
+
+    @property
+    def servers(self) -> list[str]:
+        """The machines that store. The others only compute."""
+        return [node.machine for node in self.with_role(Role.STORAGE)]
+
+    @property
+    def survives(self) -> int:
+        """How many machines may fail at once. Each job has one node more than that."""
+        return self.replicas // 2
 
     @property
     def domains(self) -> dict[str, str]:
@@ -206,6 +218,12 @@ class Layout(msgspec.Struct, frozen=True):
         """If so, its disk may hold receptions that no log has. That goes for a lost one too."""
         own = self.lost[machine].nodes if machine in self.lost else self.workers(machine)
         return any("feed" in node.ports for node in own)
+
+    def storage_name(self, machine: str) -> str:
+        """The name of a machine's storage node, also while it has none."""
+        nodes = [*self.nodes, *self.lent_nodes]
+        keeper = next(n for n in nodes if n.machine == machine and n.role is Role.KEEPER)
+        return f"{Role.STORAGE}-{keeper.index}"
 
     def address(self, node: NodeSpec, port: Port) -> str:
         """The "host:port" that others connect to."""

@@ -19,6 +19,8 @@ FAILED_DISK: Final = "its disk has failed"
 """The problem of a machine whose storage cannot write, though not for lack of room."""
 UNFIT: Final = "unfit"
 """A fact of a keeper, while its machine is full, slow or half dead: which of those, in words."""
+STARTING: Final = "starting"
+"""The one problem of a node that has not yet said that it is ready."""
 FROZEN: Final = "frozen"
 """The problem of a node whose process has been stopped by a signal."""
 
@@ -56,9 +58,14 @@ class MachineStatus(msgspec.Struct, kw_only=True, omit_defaults=True):
     days_until_full: float | None = None  # None unless the disk is filling
 
     @property
+    def ailment(self) -> str:
+        """What its keeper finds wrong with it, if anything."""
+        return next((str(node.facts[UNFIT]) for node in self.nodes if UNFIT in node.facts), "")
+
+    @property
     def is_fit(self) -> bool:
         """One that is not is replaced as a dead one is."""
-        return FAILED_DISK not in self.problems
+        return FAILED_DISK not in self.problems and not self.ailment
 
 
 class Clocks(msgspec.Struct):
@@ -75,6 +82,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     api: list[str] = []
     nodes: list[NodeStatus] = []
     machines: list[MachineStatus] = []
+    may_fail: int | None = None  # machines, before verdicts or alerts stop; see `margin.py`
+    safe_to_restart: list[str] = []
 
 
 class Summary(msgspec.Struct):
@@ -83,6 +92,8 @@ class Summary(msgspec.Struct):
     ready: bool
     alarms: int
     silent: list[str]  # machines
+    may_fail: int | None = None  # an earlier release does not say
+    safe_to_restart: list[str] = []
 
 
 def problems_of(parts: Iterable[MachineStatus | NodeStatus]) -> list[str]:

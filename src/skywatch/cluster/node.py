@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Final
 from structlog.typing import FilteringBoundLogger
 
 from skywatch.cluster.config import Config, Layout, NodeSpec, Role
+from skywatch.cluster.health import STARTING
 from skywatch.cluster.right_of_way import RightOfWay
 
 if TYPE_CHECKING:
@@ -82,7 +83,7 @@ class Node:
 
     def problems(self) -> list[str]:
         if self._checks is None:
-            return ["starting"]
+            return [STARTING]
         problems = [
             problem for check in (*self._checks, self.store.problem) if (problem := check())
         ]

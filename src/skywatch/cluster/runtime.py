@@ -15,7 +15,7 @@ from skywatch.base.log_format import configure_logging
 from skywatch.cluster.access import StoredRegistry, access_of
 from skywatch.cluster.clock import Clock
 from skywatch.cluster.config import Config, NodeSpec, Role
-from skywatch.cluster.health import NodeHealth
+from skywatch.cluster.health import STARTING, NodeHealth
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.cluster.roles import load_role
@@ -42,7 +42,8 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
         Store.connect(access_of(config), spec.machine) as store,
         asyncio.TaskGroup() as tasks,
     ):
-        if spec.role is Role.KEEPER:  # after a power cut, the registry too waits for an election
+        if spec.role is Role.KEEPER and spec.machine in config.layout.servers:
+            # After a power cut, the registry too waits for an election.
             tasks.create_task(hurry_elections(store.links, spec.machine))
             tasks.create_task(leap_past_absentees(store.links, spec.machine))
         if hasattr(role, "open_registry"):  # an ingest node starts even if no server answers
@@ -69,7 +70,7 @@ def _follow_layout(node: Node) -> None:
     write_as(max(node.layout, node.newest_layout, key=lambda layout: layout.version))
     if node.newest_layout.version > node.layout.version:
         newest = msgspec.structs.replace(node.config, layout=node.newest_layout)
-        node.store.links.learn(access_of(newest).servers)
+        node.store.links.learn(access_of(newest))
 
 
 async def _serve_probes(node: Node) -> asyncio.Server:
@@ -88,7 +89,7 @@ async def _serve_probes(node: Node) -> asyncio.Server:
 
 
 async def _end_the_start(node: Node, claim: asyncio.Task[None]) -> None:
-    while node.problems() == ["starting"]:
+    while node.problems() == [STARTING]:
         await asyncio.sleep(0.1)
     claim.cancel()
     gc.freeze()  # walking all that was loaded, Numba above all, would take 0.4 s at a time

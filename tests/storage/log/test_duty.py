@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 
 from skywatch.storage.log import Duty
+from skywatch.testbed.storage.waiting import background
 from tests.storage.log.fake import FakeBus, now, simulate
 
 
@@ -220,3 +221,70 @@ async def test_a_writer_that_is_stopped_is_not_waited_for(world):
     pair.preferred.process.task.cancel()
     await asyncio.sleep(3)
     assert pair.tenures == "ab" and pair.longest_pause_s(since=4) < 0.5
+
+
+class Trio(Pair):
+    """With a third node on c. A node is ready 2 s after it is first needed, as if it loaded."""
+
+    def __init__(self, world):
+        self.writes, self.duties = [], {}
+        self.nodes = {machine: world.spawn(machine, self._serve) for machine in "abc"}
+        self.preferred = self.nodes["a"]
+
+    async def _serve(self, store):
+        async def load():
+            nonlocal loaded_s
+            while True:
+                await asyncio.sleep(0.1)
+                loaded_s = 0.0 if duty.is_in_reserve else loaded_s + 0.1
+
+        loaded_s, log, rank = 0.0, await store.log("x"), "abc".index(store.machine)
+        duty = Duty(store.bus, log, rank, lambda: loaded_s > 2, hands_back=lambda: False)
+        self.duties[store.machine] = duty
+        async with background(load()):
+            while True:
+                async with duty.tenure() as writer:
+                    while True:
+                        await writer.append(b"tick")
+                        self.writes.append((now(), store.machine))
+                        await asyncio.sleep(0.1)
+
+    @property
+    def reserves(self):
+        return "".join(name for name, duty in sorted(self.duties.items()) if duty.is_in_reserve)
+
+
+@on_many_seeds
+async def test_a_third_node_rests_until_one_of_two_fails_and_never_races_the_second(world):
+    trio = await Trio.settled(world)
+    assert trio.reserves == "c"
+    for writer, reserve in ("ac", "bc", "ac"):
+        trio.nodes[writer].kill()
+        await asyncio.sleep(5)
+        assert not trio.reserves
+        trio.nodes[writer].revive()
+        await asyncio.sleep(5)
+        assert trio.reserves == reserve
+    assert trio.tenures == "abab" and trio.longest_pause_s() < 1.3
+
+
+@pytest.mark.parametrize("gap_s", [0, 0.5, 1.2, 3])
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_a_third_node_takes_over_when_the_other_two_fail(order, gap_s):
+    async def scenario(world):
+        trio = await Trio.settled(world)
+        for machine in order:
+            await asyncio.sleep(gap_s)
+            trio.nodes[machine].kill()
+        await asyncio.sleep(5)
+        assert trio.tenures[-1] == "c" and trio.longest_pause_s() < 1.8 + gap_s
+        for machine in order:
+            trio.nodes[machine].revive()
+        await asyncio.sleep(10)
+        assert trio.reserves == "b"
+        trio.nodes["c"].kill()
+        await asyncio.sleep(5)
+        assert trio.tenures[-2:] == "ca"
+
+    for seed in range(5):
+        simulate(scenario, seed)

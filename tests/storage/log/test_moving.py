@@ -89,6 +89,47 @@ async def test_replicas_move_off_a_live_server_back_to_it_and_off_a_dead_one(tmp
             assert {peer.name for peer in states[META].peers.values()} - {"a"} == {"c", "d"}
 
 
+def test_the_registry_is_the_first_to_grow_and_the_last_to_shrink():
+    def order(size, wanted):
+        sizes, lanes = dict.fromkeys(["alerts_a", "registry_ledger", "shard_a"], size), []
+        while step := moving.next_resize(sizes, wanted, dict.fromkeys(sizes, "abc"), "abcde"):
+            sizes[step.lane] = step.to
+            lanes.append(step.lane)
+        return lanes
+
+    assert order(3, 5)[:2] == order(5, 3)[-2:] == ["registry_ledger"] * 2
+
+
+@pytest.mark.cluster
+async def test_lanes_grow_to_five_outlive_two_servers_and_shrink_to_three(tmp_path):
+    with Servers(tmp_path, "abcdef") as servers:
+        await servers.healthy()
+        async with traffic(servers) as flow, background(flow.flow()):
+            links = flow.store.links
+
+            async def settled_at(size, outgoing=""):
+                while await moving.settle(links, [*outgoing], size=size) is None:
+                    await asyncio.sleep(0.25)
+                groups = (await lane_groups(links)).values()
+                assert {len(group.members) for group in groups} == {size}
+                return [*groups]
+
+            await flow.advance()
+            links.learn(servers.access._replace(replicas=5))
+            first, second = await settled_at(5)
+            dead = sorted({*first.members} & {*second.members} - {"a"})[:2]
+            servers.kill(*dead)
+            await flow.advance()
+            while None in (await lane_groups(links) or {"": None}).values():
+                await asyncio.sleep(0.25)
+            links.learn(servers.access)
+            for group in await settled_at(3, dead):
+                assert not {*group.members} & {*dead}
+            await flow.advance()
+            written = [*flow.written]
+            assert [entry.data async for entry in flow.log.read(1, len(written))] == written
+
+
 @pytest.mark.cluster
 async def test_a_server_is_vacated_though_it_died_while_a_replica_was_moving_to_it(tmp_path):
     with Servers(tmp_path, "abcd") as servers:

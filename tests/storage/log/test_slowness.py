@@ -59,6 +59,7 @@ def test_an_idle_machine_is_cleared_if_all_are_woken_late_alike(tmp_path, monkey
 
     def watcher(world, machine):
         links = SimpleNamespace(slow=frozenset(), all={}, domains={m: m for m in "abc"})
+        links.access = SimpleNamespace(computing={})
         store = SimpleNamespace(bus=world.store(machine).bus, links=links)
         return slowness.Slowness(store, machine, tmp_path, lambda: False)
 

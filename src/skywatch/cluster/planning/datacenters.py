@@ -4,18 +4,27 @@ from collections import Counter
 
 from skywatch.base.spreading import FEWEST_PLACES
 from skywatch.cluster.config import Layout
+from skywatch.cluster.planning.storing import MOST_SERVERS, choose_servers
 
 
 def not_survived(layout: Layout) -> list[str]:
-    sizes = Counter(machine.datacenter for machine in layout.machines if machine.datacenter)
+    storing = (machine for machine in layout.machines if machine.name in layout.servers)
+    sizes = Counter(machine.datacenter for machine in storing if machine.datacenter)
     if 0 < len(sizes) < FEWEST_PLACES:
         return [
             f"verdicts would stop if {' or '.join(sizes)} were lost: with fewer than "
-            f"{FEWEST_PLACES} data centres, the cluster survives only the loss of one machine"
+            f"{FEWEST_PLACES} data centres, the cluster survives only the loss of "
+            + ("one machine" if layout.survives == 1 else "two machines")
         ]
-    return [
-        f"{name} has {size} of the {sizes.total()} machines. While it is lost, verdicts go on, "
-        "but no log can be made, moved or backed up"
+    warnings = [
+        f"{name} has {size} of the {sizes.total()} machines that store. While it is lost, "
+        "verdicts go on, but no log can be made, moved or backed up"
         for name, size in sizes.items()
         if 2 * size >= sizes.total()
     ]
+    if len(layout.machines) >= MOST_SERVERS and len(choose_servers(layout.machines)) < 5:
+        warnings.append(
+            "two data centres have one machine each. Verdicts would stop if both of those "
+            "failed: to survive the loss of any two machines, give either a second"
+        )
+    return warnings

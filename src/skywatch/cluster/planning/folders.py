@@ -26,8 +26,9 @@ from skywatch.cluster.config import (
     tls_in,
 )
 from skywatch.cluster.planning.certificates import Authority
-from skywatch.cluster.planning.plan import REPLICAS, plan
+from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.planning.ports import free_block
+from skywatch.cluster.planning.storing import FEWEST_MACHINES
 from skywatch.cluster.registry import FORMAT, Change, Registry
 
 _SEED_FILE: Final = "first-registry.bin"
@@ -55,7 +56,7 @@ def local_folder(
 
 
 def local_machines(count: int | None = None, datacenters: int | None = None) -> list[Machine]:
-    count, port = count or max(datacenters or 0, REPLICAS), free_block()
+    count, port = count or max(datacenters or 0, FEWEST_MACHINES), free_block()
     if datacenters and datacenters > count:
         raise InputError(f"{count} machines cannot be in {datacenters} data centres")
     return [

@@ -6,13 +6,14 @@ from typing import NamedTuple
 from skywatch.cluster.config import Layout, NodeSpec, Role
 from skywatch.cluster.health import DRAINED, SHARE_OF, MachineStatus, NodeStatus
 from skywatch.cluster.planning import changes
-from skywatch.cluster.planning.plan import REPLICAS
+from skywatch.cluster.planning.storing import FEWEST_MACHINES
 
 
 class Sighting(NamedTuple):
     alive: Mapping[str, MachineStatus]  # by name, lost machines too
     overdue: Collection[str] = ()  # dead or unfit, and `can_be_replaced`, for too long
     holding: Collection[str] | None = None  # those with replicas, once none is left to move
+    receivers: int = 0  # that are enrolled
 
 
 def next_layout(layout: Layout, seen: Sighting) -> Layout:
@@ -23,7 +24,7 @@ def next_layout(layout: Layout, seen: Sighting) -> Layout:
     dead = [machine.name for machine in layout.machines if machine.name not in fit]
     nodes = {node.name: node for status in seen.alive.values() for node in status.nodes}
     for name, lost in layout.lost.items():
-        is_back = name in seen.alive and not seen.alive[name].problems
+        is_back = name in fit and not fit[name].problems
         if is_back and _can_stop(lost.nodes, layout, nodes):
             return changes.with_return(layout, name, dead)
     if layout.leavers and _lacks_a_door(layout, fit):
@@ -31,7 +32,10 @@ def next_layout(layout: Layout, seen: Sighting) -> Layout:
     for name in dead:
         is_due = name in seen.overdue and can_be_replaced(layout, name, fit)
         if is_due and _can_stop(layout.workers(name), layout, nodes):
-            return changes.with_loss(layout, name, dead)
+            ailment = seen.alive[name].ailment if name in seen.alive else ""
+            return changes.with_loss(layout, name, dead, ailment)
+    if (after := _towards_strength(layout, seen, dead)) != layout:
+        return after
     is_copied = _is_archive_copied(layout, fit)
     for name in changes.outgoing(layout):
         workers = layout.workers(name)
@@ -44,8 +48,51 @@ def next_layout(layout: Layout, seen: Sighting) -> Layout:
     for name in layout.leavers:
         if name not in layout.places and is_copied and not layout.takes_feeders(name):
             return changes.forgotten(layout, name)
-    is_even = seen.holding is not None and not dead and not changes.outgoing(layout)
+    is_even = seen.holding is not None and not dead
+    is_even = is_even and not (changes.outgoing(layout) or changes.spare_servers(layout))
     return changes.balanced(layout) if layout.balancing and is_even else layout
+
+
+def is_at_rest(layout: Layout, receivers: int) -> bool:
+    """Whether no step would follow, if every machine were alive."""
+    return not (layout.lost or unfinished(layout, receivers))
+
+
+def unfinished(layout: Layout, receivers: int = 0) -> list[str]:
+    """What the controller has yet to do, in words for `status`."""
+    going, wanted = changes.outgoing(layout), changes.wanted_servers(layout)
+    work = [
+        f"{name}: it is being {'replaced' if name in layout.lost else 'removed'}" for name in going
+    ]
+    work += [f"{name}: it is to store replicas" for name in wanted if name not in layout.servers]
+    spare = (name for name in changes.spare_servers(layout) if name not in going)
+    work += [f"{name}: its replicas are moving, and it will only compute" for name in spare]
+    if (replicas := changes.wanted_replicas(layout)) != layout.replicas:
+        work.append(f"the logs are to have {replicas} replicas")
+    if changes.with_full_groups(layout, receivers) != layout:
+        work.append("more nodes are to be placed")
+    return [*work, "the replicas are being spread"] if layout.balancing else work
+
+
+def _towards_strength(layout: Layout, seen: Sighting, dead: Collection[str]) -> Layout:
+    """The next step to the servers, replicas and nodes that the machines that stay call for.
+
+    Readers count the registry's majority by `replicas`. So it rises before any lane grows, and
+    falls only once all have shrunk.
+    """
+    if (after := changes.with_servers(layout, dead)) != layout:
+        return after
+    spare, replicas = changes.spare_servers(layout), changes.wanted_replicas(layout)
+    running = {*layout.servers}.difference(dead)
+    if replicas > layout.replicas and not spare and len(running) >= replicas:
+        return changes.with_replicas(layout, replicas)
+    if seen.holding is not None:
+        if replicas < layout.replicas:
+            return changes.with_replicas(layout, replicas)
+        for name in spare:
+            if name not in (*seen.holding, *changes.outgoing(layout)):
+                return changes.without_server(layout, name)
+    return changes.with_full_groups(layout, seen.receivers, dead)
 
 
 def can_be_replaced(layout: Layout, name: str, alive: Collection[str]) -> bool:
@@ -53,7 +100,7 @@ def can_be_replaced(layout: Layout, name: str, alive: Collection[str]) -> bool:
     heirs = [each for each in changes.staying(layout) if each.name in alive and each.name != name]
     datacenter = layout.machine(name).datacenter
     has_heir = name in layout.leavers or any(each.datacenter == datacenter for each in heirs)
-    return name not in layout.lost and len(heirs) >= REPLICAS and has_heir
+    return name not in layout.lost and len(heirs) >= FEWEST_MACHINES and has_heir
 
 
 def _lacks_a_door(layout: Layout, alive: Collection[str]) -> bool:
@@ -67,7 +114,7 @@ def _is_drained(workers: Iterable[NodeSpec], nodes: Mapping[str, NodeStatus]) ->
 
 
 def _can_stop(moving: Iterable[NodeSpec], layout: Layout, nodes: Mapping[str, NodeStatus]) -> bool:
-    """Whether every pair that has a node which is well would keep one."""
+    """Whether every group that has a node which is well would keep one."""
     well = {name for name, node in nodes.items() if not node.problems}
     paired = (spec for spec in moving if spec.role is not Role.ARCHIVER)
     groups = ((spec, {n.name for n in layout.group(spec.role, spec.index)}) for spec in paired)

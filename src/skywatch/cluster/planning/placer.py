@@ -1,7 +1,8 @@
 """Puts nodes on machines, so that no job depends on one machine or one data centre."""
 
 import itertools
-from collections.abc import Container, Sequence
+from collections import Counter
+from collections.abc import Container, Iterator, Sequence
 from string import ascii_lowercase
 from typing import Final
 
@@ -15,6 +16,7 @@ _PORTS: Final[dict[Role, tuple[Port, ...]]] = {
     Role.INGEST: ("feed", "relay"),
     Role.GATEWAY: ("api",),
 }
+WITH_A_DUTY: Final = (Role.SCORER, Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER)
 
 
 class Placer:
@@ -35,6 +37,11 @@ class Placer:
         index = 1 + max((node.index for node in self._known if node.role is role), default=-1)
         self._add(f"{role}-{index}", role, index, machine, listens)
 
+    def add_server(self, machine: str) -> None:
+        """It has the number of the machine's keeper."""
+        (index,) = (n.index for n in self.nodes if (n.role, n.machine) == (Role.KEEPER, machine))
+        self._add(f"{Role.STORAGE}-{index}", Role.STORAGE, index, machine)
+
     def add_scorers(self, shards: int) -> None:
         """Writers go round the machines in order, as the replicas of their logs do.
 
@@ -51,48 +58,43 @@ class Placer:
             for letter, machine in (("a", writer), ("b", standby)):
                 self._add(f"{Role.SCORER}-{shard}{letter}", Role.SCORER, shard, machine)
 
-    def add_pair(self, role: Role) -> None:
-        """On the emptiest machine, and the emptiest in another place."""
-        emptiest = sorted(self._machines.values(), key=lambda each: self._load(role, each.name))
-        for letter, machine in zip("ab", in_turn(emptiest), strict=False):
-            self._add(f"{role}-{letter}", role, 0, machine.name)
+    def fill_group(self, role: Role, index: int, size: int) -> None:
+        """Add members until it has so many, each on a machine of its own, as far as there are."""
+        stem = f"{role}-{index if role is Role.SCORER else ''}"
+        while len(group := self._group(role, index)) < size and (free := self._free_of(group)):
+            held = Counter(self._place(member.machine) for member in group)
+            best = min(free, key=lambda name: (held[self._place(name)], self._load(role, name)))
+            self._add(self._unused_name(stem), role, index, best)
 
-    def open_doors(self) -> None:
-        """Have every data centre, and at least two machines, take feeders and operators."""
+    def open_doors(self, fewest: int) -> None:
+        """Have every data centre, and at least so many machines, take feeders and operators."""
         machines = self._machines.values()
         for role in (Role.INGEST, Role.GATEWAY):
             opened = {n.machine for n in self.nodes if n.role is role and n.ports}
             opened &= self._machines.keys()
             for machine in sorted(machines, key=lambda each: self._load(role, each.name)):
                 is_shut = machine.datacenter and machine.place not in map(self._place, opened)
-                if is_shut or (len(opened) < 2 and machine.name not in opened):
+                if is_shut or (len(opened) < fewest and machine.name not in opened):
                     self.add_next(role, machine.name)
                     opened.add(machine.name)
 
-    def part_pairs(self, dead: Container[str]) -> None:
-        """Move one of each pair that shares a place: the standby, unless it alone is alive."""
-        firsts: dict[tuple[Role, int], NodeSpec] = {}
-        for node in [*self.nodes]:
-            first = firsts.setdefault((node.role, node.index), node)
-            if node is first or node.role is Role.ARCHIVER:
-                continue
-            stays, goes = sorted((first, node), key=lambda each: each.machine in dead)
-            apart = [m for m in self._machines if self._place(m) != self._place(stays.machine)]
-            if apart and goes.machine not in apart:
-                best = min(apart, key=lambda name: (name in dead, self._load(node.role, name)))
-                self.nodes[self.nodes.index(goes)] = replace(goes, machine=best)
+    def spread_groups(self, dead: Container[str]) -> None:
+        """Move members to places that have at least two fewer. The last to rank goes first, but
+        the dead before the living, so that no group's only live member is stopped.
+        """
+        for key in dict.fromkeys((n.role, n.index) for n in self.nodes if n.role in WITH_A_DUTY):
+            for node in sorted(self._group(*key), key=lambda each: each.machine in dead)[::-1]:
+                group = self._group(*key)
+                held = Counter(self._place(member.machine) for member in group)
+                most = held[self._place(node.machine)] - 2
+                if apart := [m for m in self._free_of(group) if held[self._place(m)] <= most]:
+                    best = min(apart, key=lambda name: (name in dead, self._load(node.role, name)))
+                    self.nodes[self.nodes.index(node)] = replace(node, machine=best)
 
     def add_archivers(self) -> None:
         """One on every machine."""
-        for machine in self._machines:
-            archivers = [node for node in self.nodes if node.role is Role.ARCHIVER]
-            if all(node.machine != machine for node in archivers):
-                names = (
-                    f"{Role.ARCHIVER}-{tag}"
-                    for tag in itertools.chain(ascii_lowercase, itertools.count(27))
-                )
-                name = next(name for name in names if all(n.name != name for n in self._known))
-                self._add(name, Role.ARCHIVER, 0, machine)
+        for machine in self._free_of(self._group(Role.ARCHIVER, 0)):
+            self._add(self._unused_name(f"{Role.ARCHIVER}-"), Role.ARCHIVER, 0, machine)
 
     def add_heir(self, node: NodeSpec, leaver: Machine, most_feeds: int) -> None:
         """Apart from the rest of its group, and in the leaver's data centre if that can be.
@@ -121,6 +123,19 @@ class Placer:
         neighbours = [node for node in self._known if self._hosts[node.machine] == own.host]
         ports = unused_ports(own, neighbours, wanted)
         self.nodes.append(NodeSpec(name, role, index, machine, ports))
+
+    def _group(self, role: Role, index: int) -> list[NodeSpec]:
+        return [node for node in self.nodes if node.role is role and node.index == index]
+
+    def _free_of(self, group: Sequence[NodeSpec]) -> list[str]:
+        """The machines that may take a node, and have none of this group."""
+        taken = {node.machine for node in group}
+        return [name for name in self._machines if name not in taken]
+
+    def _unused_name(self, stem: str) -> str:
+        tags: Iterator[object] = itertools.chain(ascii_lowercase, itertools.count(27))
+        taken = {node.name for node in self._known}
+        return next(name for tag in tags if (name := f"{stem}{tag}") not in taken)
 
     @property
     def _known(self) -> list[NodeSpec]:

@@ -10,11 +10,12 @@ from msgspec.structs import replace
 
 from skywatch.base import edition
 from skywatch.base.errors import InputError
+from skywatch.base.spreading import majority
 from skywatch.cluster.config import Layout, Machine, Role, in_turn
 from skywatch.cluster.planning.placer import Placer
 from skywatch.cluster.planning.ports import BLOCK
+from skywatch.cluster.planning.storing import FEWEST_MACHINES, choose_servers, replicas_on
 
-REPLICAS: Final = 3
 RECEIVERS_PER_FIRST_NODE: Final = 1400
 """The first three of a kind come this soon, so that a machine's death disturbs a third."""
 RECEIVERS_PER_NEXT_NODE: Final = 2100
@@ -27,43 +28,49 @@ USUAL_SHARDS_PER_MACHINE: Final = 2
 MOST_SHARDS_PER_MACHINE: Final = 8
 """That may be asked for. Each takes two processes and its own logs, even when idle."""
 
-_PAIRED: Final = (Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER)
+RECEIVERS_PER_REGION: Final = 16_000
+"""That one calibrator looks after."""
 
 
 def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None) -> Layout:
-    """Lay out a new cluster. Every job has a second node on another machine."""
+    """Lay out a new cluster. Every job has a node left after as many failures as storage."""
     count = len(machines)
     ingests = max(needed := _needed(receivers, count), 2)
     shards = shards or min(needed, USUAL_SHARDS_PER_MACHINE * count)
-    return _lay_out(machines, ingests, ingests, [within_limit(shards, count)])
+    return _lay_out(machines, ingests, ingests, [within_limit(shards, count)], receivers)
 
 
 def plan_successor(old: Layout, machines: Sequence[Machine]) -> Layout:
     """Lay out a new cluster that can carry on with the logs of an old one."""
     ingests = old.with_role(Role.INGEST)
     each = max(Counter(node.machine for node in ingests if node.ports).values())
-    new = _lay_out(machines, len(ingests), each * len(machines), old.shard_counts)
+    new = _lay_out(machines, len(ingests), each * len(machines), old.shard_counts, 0)
     return replace(new, scrape_digest=old.scrape_digest)
 
 
 def _lay_out(
-    machines: Sequence[Machine], ingests: int, most_feeds: int, shard_counts: list[int]
+    machines: Sequence[Machine],
+    ingests: int,
+    most_feeds: int,
+    shard_counts: list[int],
+    receivers: int,
 ) -> Layout:
     count = len(machines)
-    if count < REPLICAS:
-        raise InputError(f"a cluster needs at least {REPLICAS} machines, not {count}")
+    if count < FEWEST_MACHINES:
+        raise InputError(f"a cluster needs at least {FEWEST_MACHINES} machines, not {count}")
     placer, forwards, backwards = Placer(machines, []), in_turn(machines), in_turn(machines[::-1])
+    replicas = replicas_on(len(servers := choose_servers(machines)))
     for machine in machines:
-        placer.add_next(Role.STORAGE, machine.name)
         placer.add_next(Role.KEEPER, machine.name)
+        if machine.name in servers:
+            placer.add_server(machine.name)
     for index in range(ingests):
         placer.add_next(Role.INGEST, forwards[index % count].name, listens=index < most_feeds)
     for index in range(min(ingests, count)):
         placer.add_next(Role.GATEWAY, backwards[index].name)
-    placer.open_doors()
+    placer.open_doors(majority(replicas))
     placer.add_scorers(shard_counts[-1])
-    for role in _PAIRED:
-        placer.add_pair(role)
+    fill_groups(placer, shard_counts[-1], replicas, receivers)
     placer.add_archivers()
     return Layout(
         secrets.token_hex(8),
@@ -72,7 +79,21 @@ def _lay_out(
         list(machines),
         placer.nodes,
         edition=edition.SUPPORTED[-1],
+        replicas=replicas,
     )
+
+
+def fill_groups(placer: Placer, shards: int, replicas: int, receivers: int = 0) -> None:
+    """Give each duty as many nodes as it takes to have one left whenever storage has a majority.
+
+    A large network has more calibrators and learners, which share its regions.
+    """
+    size, regions = majority(replicas), math.ceil(receivers / RECEIVERS_PER_REGION)
+    for shard in range(shards):
+        placer.fill_group(Role.SCORER, shard, size)
+    placer.fill_group(Role.CALIBRATOR, 0, max(size, regions + 1 if regions > 1 else 1))
+    placer.fill_group(Role.DISPATCHER, 0, size)
+    placer.fill_group(Role.LEARNER, 0, max(size, math.ceil(regions / 2)))
 
 
 def check_machines(machines: Sequence[Machine]) -> None:
@@ -109,7 +130,7 @@ def within_limit(shards: int, machines: int) -> int:
 
 def _needed(receivers: int, machines: int) -> int:
     """How many ingest nodes, or shards. If over one a machine, every machine has as many."""
-    first = min(math.ceil(receivers / RECEIVERS_PER_FIRST_NODE), REPLICAS)
+    first = min(math.ceil(receivers / RECEIVERS_PER_FIRST_NODE), FEWEST_MACHINES)
     if (few := max(math.ceil(receivers / RECEIVERS_PER_NEXT_NODE), first, 1)) <= machines:
         return few
     return machines * min(

@@ -1,7 +1,8 @@
 """Moves the cluster towards the layout that is wanted, and replaces machines that stay dead.
 
-Every supervisor keeps count of the dead, and the first that is alive acts. Should two act at once,
-only one's change is committed: each names the version of the layout that it follows from.
+The supervisor of every machine that stores keeps count of the dead, and the first that is alive
+acts. Should two act at once, only one's change is committed: each names the version of the layout
+that it follows from.
 """
 
 import asyncio
@@ -36,10 +37,14 @@ class Controller:
         self._dead_since: dict[str, float] = {}
         self._holding: set[str] | None = None
         self._unfit: set[str] = set()
+        self._at_rest = 0, 0  # the versions of the layout and the registry when it last was
 
     async def run(self, store: Store, registry: StoredRegistry) -> None:
         """For one version of the layout, until it is cancelled."""
         layout, jobs = self._survey.supervisor.config.layout, list[asyncio.Task[None]]()
+        if self._survey.supervisor.config.machine not in (None, *layout.servers):
+            self._dead_since = {}
+            return
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(LOOK_S)
@@ -49,7 +54,7 @@ class Controller:
                         self._holding = None
                         jobs = [
                             tasks.create_task(self._move_replicas(store, registry, layout)),
-                            tasks.create_task(self._watch_disks(layout)),
+                            tasks.create_task(self._watch_machines(layout)),
                             tasks.create_task(list_keys(self._survey, registry, layout)),
                         ]
                     await self._advance(registry, layout)
@@ -60,55 +65,68 @@ class Controller:
 
     async def _count_the_dead(self, store: Store, layout: Layout) -> None:
         """Time counts only while this side has a majority, and the machine could be replaced."""
-        silent = [m for m in layout.machines if not store.links.all[m.name].linked]
-        answering = await self._ask(silent)
-        alive = {m.name for m in layout.machines if m not in silent or m.name in answering}
-        alive -= self._unfit
+        unlinked = {name for name, link in store.links.all.items() if not link.linked}
+        silent = [machine for machine in layout.machines if machine.name in unlinked]
+        alive = layout.places.keys() - (unlinked - (await self._ask(silent)).keys()) - self._unfit
         self._dead_since = {
             name: self._dead_since.get(name, uptime())
             for name in layout.places.keys() - alive
             if store.bus.connected and healing.can_be_replaced(layout, name, alive)
         }
 
-    async def _watch_disks(self, layout: Layout) -> None:
-        """A machine's `serve`, and even its storage, go on answering after its disk has failed."""
-        while self._survey.supervisor.config.machine:
+    async def _watch_machines(self, layout: Layout) -> None:
+        """Finds those that answer but cannot work, and the dead among those that have no server.
+
+        Only the controller asks, so that no machine is asked by every other.
+        """
+        computing = layout.places.keys() - {*layout.servers}
+        while self._survey.supervisor.config.machine or computing:
             answers = await self._ask(layout.machines)
-            self._unfit = {name for name, status in answers.items() if not status.is_fit}
+            unfit = {name for name, status in answers.items() if not status.is_fit}
+            self._unfit = unfit | computing - answers.keys()
             await asyncio.sleep(SAMPLE_EVERY_S)
 
     async def _is_in_charge(self, store: Store, layout: Layout) -> bool:
-        own = self._survey.supervisor.config.machine
-        for machine in changes.staying(layout) if store.bus.connected else ():
-            if own in (None, machine.name):
+        """A machine that is leaving acts only if no other that stores can."""
+        own, going = self._survey.supervisor.config.machine, changes.outgoing(layout)
+        for name in sorted(layout.servers, key=going.__contains__) if store.bus.connected else ():
+            if own in (None, name):
                 return True
-            if store.links.all[machine.name].linked and await self._survey.peers.answers(machine):
+            if store.links.all[name].linked and await self._survey.peers.answers(
+                layout.machine(name)
+            ):
                 break
         return False
 
     async def _advance(self, registry: StoredRegistry, layout: Layout) -> None:
         limit_s, now = registry.settings.heal_after_s, uptime()
         overdue = [name for name, at in self._dead_since.items() if limit_s and now - at > limit_s]
-        if not (overdue or layout.lost or layout.balancing or changes.outgoing(layout)):
+        if not overdue and self._at_rest == (layout.version, registry.version):
             return
-        seen = healing.Sighting(await self._ask(layout.known_machines), overdue, self._holding)
+        receivers = sum(bool(receiver.uuid_digest) for receiver in registry.receivers)
+        if not overdue and healing.is_at_rest(layout, receivers):
+            self._at_rest = layout.version, registry.version
+            return
+        alive = await self._ask(layout.known_machines)
+        seen = healing.Sighting(alive, overdue, self._holding, receivers)
         if (after := healing.next_layout(layout, seen)) != layout:
-            _log.info("changing the layout", lost=[*after.lost], outgoing=changes.outgoing(after))
+            _log.info("changing the layout", lost=[*after.lost], left=healing.unfinished(after))
             await registry.edit(
                 lambda now: Change(layout=after if now.layout == layout else None), "the controller"
             )
 
     async def _move_replicas(self, store: Store, registry: StoredRegistry, layout: Layout) -> None:
-        outgoing = changes.outgoing(layout)
+        spare, evenly = changes.spare_servers(layout), layout.balancing
+        size = min(layout.replicas, changes.wanted_replicas(layout))
         while True:
             strangers = await moving.strangers(store.links)
             if strangers:
                 await registry.refresh()  # or they could be machines that have just been added
             if registry.layout == layout:
                 await moving.expel(store.links, strangers)
-            holding = await moving.settle(store.links, outgoing, layout.balancing, self._way.give)
-            self._holding = holding
-            is_idle = not (strangers or outgoing or layout.balancing)
+            holding = await moving.settle(store.links, spare, evenly, self._way.give, size)
+            self._holding = None if strangers else holding  # servers are dropped one at a time
+            is_idle = not (strangers or healing.unfinished(layout))
             await asyncio.sleep(_IDLE_S if is_idle else LOOK_S)
 
     async def _ask(self, machines: list[Machine]) -> dict[str, MachineStatus]:

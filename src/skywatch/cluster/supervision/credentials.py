@@ -127,7 +127,10 @@ def _next(path: Path) -> Path:
 
 
 def _tell_storage(supervisor: Supervisor) -> bool:
+    """Whether it goes by the layout now, or the machine has none."""
     config = supervisor.config
+    if config.machine not in config.layout.servers:
+        return True
     names = (node.name for node in config.local_nodes if node.role is Role.STORAGE)
     child = supervisor.children.get(next(names, ""))
     if not child or not child.is_running() or child.program() != SERVER_NAME:

@@ -45,6 +45,7 @@ def _own_figures(survey: Survey, cluster: Summary, machine: MachineStatus) -> It
     for name, meaning, value in (
         ("ready", "1 if the cluster could take another failure at full speed", cluster.ready),
         ("alarms", "Alarms in the whole cluster", cluster.alarms),
+        ("machines_that_may_fail", "Before verdicts or alerts stop", cluster.may_fail),
         ("clock_skew_seconds", "The wall clock's lead over cluster time", machine.clock_skew_s),
         ("disk_free_bytes", "Free space on the data disk", machine.disk_free_bytes),
         ("disk_days_until_full", "At the recent rate of filling", machine.days_until_full),
@@ -60,6 +61,11 @@ def _own_figures(survey: Survey, cluster: Summary, machine: MachineStatus) -> It
         starts.add_metric([child.name], child.starts)
     labels = ["machine", "datacenter"]
     up = GaugeMetricFamily("skywatch_machine_up", "1 if it runs and is in reach", labels=labels)
+    meaning = "1 if verdicts and alerts would go on without it"
+    safe = GaugeMetricFamily("skywatch_safe_to_restart", meaning, labels=labels)
     for each in survey.supervisor.config.layout.machines:
-        up.add_metric([each.name, each.datacenter or ""], each.name not in cluster.silent)
-    yield from (healthy, starts, up)
+        names = [each.name, each.datacenter or ""]
+        up.add_metric(names, each.name not in cluster.silent)
+        if cluster.may_fail is not None:
+            safe.add_metric(names, each.name in cluster.safe_to_restart)
+    yield from (healthy, starts, up, safe)

@@ -1,6 +1,7 @@
 """Asks every node, machine and replica how it is. Only the summary for metrics is cached."""
 
 import asyncio
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Final
@@ -10,10 +11,11 @@ import msgspec
 from skywatch.base import edition
 from skywatch.cluster import upgrading
 from skywatch.cluster.clock import SKEW_ALARM_S, uptime
-from skywatch.cluster.config import Layout, Machine, NodeSpec, Role
+from skywatch.cluster.config import Machine, NodeSpec, Role
 from skywatch.cluster.health import (
     FAILED_DISK,
     FROZEN,
+    STARTING,
     ClusterStatus,
     MachineStatus,
     NodeHealth,
@@ -23,16 +25,19 @@ from skywatch.cluster.health import (
     node_status,
     problems_of,
 )
-from skywatch.cluster.planning.changes import outgoing
+from skywatch.cluster.margin import margin
 from skywatch.cluster.planning.datacenters import not_survived
+from skywatch.cluster.planning.healing import unfinished
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.disk import ALARM_DAYS, DiskWatch
 from skywatch.cluster.supervision.peers import Supervisors, ask_node
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.timekeeper import Timekeeper
-from skywatch.storage.log import Store
+from skywatch.storage.log import Health, Store
 
 SUMMARY_S: Final = 10.0
+RESTING_WAITS: Final = 6
+"""A machine that was replaced as unfit stays out for so many times the wait for healing."""
 
 
 @dataclass
@@ -45,20 +50,25 @@ class Survey:
     store: Store | None = None  # None until connected
     registry: Registry | None = None  # None until the start-up has brought it up to date
     _summary: tuple[float, asyncio.Task[ClusterStatus]] | None = None
+    _worked_at: float = -math.inf
 
     async def cluster(self) -> ClusterStatus:
         config = self.supervisor.config
-        machines, of_storage = await asyncio.gather(
+        machines, storage = await asyncio.gather(
             asyncio.gather(self.machine(), *map(self._other, config.other_machines)),
-            self._storage_problems(),
+            self._storage(),
         )
-        problems = [each for m in machines for each in problems_of([m, *m.nodes])] + of_storage
+        problems = [each for m in machines for each in problems_of([m, *m.nodes])]
+        problems += storage.problems
         alarms = [alarm for machine in machines for alarm in alarms_of(machine)]
         alarms += not_survived(config.layout)
         alarms += [
-            f"{name} stayed dead, or its disk has failed, so others do its work. "
+            f"{name} stayed unfit ({lost.ailment}), so others do its work. It is tried again "
+            f"later, or when its `serve` restarts. Or else `machines remove {name}`"
+            if lost.ailment
+            else f"{name} stayed dead, or its disk has failed, so others do its work. "
             f"Start it on a sound disk, or `machines remove {name}`"
-            for name in config.layout.lost
+            for name, lost in config.layout.lost.items()
         ]
         alarms += upgrading.alarms(config.layout, machines)
         if config.layout.is_rotating:
@@ -66,7 +76,12 @@ class Survey:
         if config.tls and not config.layout.keys:
             alarms.append("removed machines' keys still work, until all others answer at once")
         problems += unfinished(config.layout)
-        return cluster_status(config, problems, alarms, list(machines))
+        status = cluster_status(config, problems, alarms, list(machines))
+        if storage.quorums:
+            status.may_fail, status.safe_to_restart = margin(
+                config.layout, status.nodes, storage.quorums
+            )
+        return status
 
     async def summary(self) -> Summary:
         """Those who ask within `SUMMARY_S` share one survey."""
@@ -75,7 +90,9 @@ class Survey:
         status = await asyncio.shield(self._summary[1])
         running = {node.machine for node in status.nodes if node.is_running}
         silent = [name for name in self.supervisor.config.layout.places if name not in running]
-        return Summary(status.ready, len(status.alarms), silent)
+        return Summary(
+            status.ready, len(status.alarms), silent, status.may_fail, status.safe_to_restart
+        )
 
     async def shared_summary(self) -> Summary:
         """From the first machine in reach, so that scraping them all costs one survey."""
@@ -89,7 +106,7 @@ class Survey:
         """Whether feeders and operators can be sent here, whatever else is down."""
         doors = (n for n in self.supervisor.config.local_nodes if n.ports.keys() & {"feed", "api"})
         nodes = await asyncio.gather(*map(self.node, doors))
-        started = [node.registry_version and node.problems != ["starting"] for node in nodes]
+        started = [node.registry_version and node.problems != [STARTING] for node in nodes]
         return bool(self.store and self.store.bus.connected and all(started))
 
     async def machine(self) -> MachineStatus:
@@ -130,17 +147,29 @@ class Survey:
             health.problems.append("its registry is behind")
         return health
 
-    async def _storage_problems(self) -> list[str]:
-        return (await self.store.health()).problems if self.store else ["connecting to storage"]
+    async def _storage(self) -> Health:
+        return (
+            await self.store.health()
+            if self.store
+            else Health(False, {}, ["connecting to storage"])
+        )
 
     def _own_problems(self) -> list[str]:
         if self.timekeeper.problem:
             return [self.timekeeper.problem]
         if self.registry is None:
-            return ["starting"]
+            return [STARTING]
         if self.registry.layout and self.registry.layout.version > self.supervisor.layout_version:
             return ["moving to a new layout"]
-        return []
+        return ["resting, since it was unfit"] if self._is_resting(self.registry) else []
+
+    def _is_resting(self, registry: Registry) -> bool:
+        """A machine with no work seems well, whatever ails it. So it is not taken back at once."""
+        config = self.supervisor.config
+        if not ((lost := config.layout.lost.get(config.machine or "")) and lost.ailment):
+            self._worked_at = uptime()
+            return False
+        return uptime() < self._worked_at + RESTING_WAITS * (registry.settings.heal_after_s or 0)
 
     async def _other(self, machine: Machine) -> MachineStatus:
         if status := await self.peers.ask_machine(machine, "/machine", MachineStatus):
@@ -149,15 +178,6 @@ class Survey:
         specs = [node for node in config.layout.nodes if node.machine == machine.name]
         nodes = [node_status(config, spec, None, NodeHealth([])) for spec in specs]
         return MachineStatus(name=machine.name, nodes=nodes, problems=["does not answer"])
-
-
-def unfinished(layout: Layout) -> list[str]:
-    """What the controller has yet to do."""
-    work = [
-        f"{name}: it is being {'replaced' if name in layout.lost else 'removed'}"
-        for name in outgoing(layout)
-    ]
-    return [*work, "the replicas are being spread"] if layout.balancing else work
 
 
 def alarms_of(machine: MachineStatus) -> Iterator[str]:

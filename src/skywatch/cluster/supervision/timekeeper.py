@@ -1,4 +1,7 @@
-"""Sets this machine's share of cluster time, and keeps it near the machines' median wall clock."""
+"""Sets this machine's share of cluster time, and keeps it near the machines' median wall clock.
+
+Only the machines that store are asked, so the cost to each machine does not grow with their number.
+"""
 
 import asyncio
 import math
@@ -61,6 +64,15 @@ class Timekeeper:
         self._disputed_at = -math.inf
         self._last_trips_s: dict[str, float] = {}  # of the last reading of each machine
 
+    @property
+    def _stores(self) -> bool:
+        config = self._config()
+        return config.machine in (None, *config.layout.servers)
+
+    def _counted(self, offsets: list[Clocks]) -> list[Clocks]:
+        """Without this machine's own, if the others do not count it and any of them answers."""
+        return offsets if self._stores else offsets[1:] or offsets
+
     def read(self) -> Clocks:
         return Clocks(time.time(), self._clock.now() if self._clock.is_set else None)
 
@@ -70,7 +82,7 @@ class Timekeeper:
             offsets = await self._offsets()
             self._catch_up(offsets)
             own = self._clock.now() - uptime()
-            self._clock.steer([each.wall - own for each in offsets], EVERY_S)
+            self._clock.steer([each.wall - own for each in self._counted(offsets)], EVERY_S)
             await asyncio.sleep(EVERY_S)
 
     async def _set(self, in_logs: Callable[[Path], Awaitable[float]]) -> None:
@@ -84,7 +96,8 @@ class Timekeeper:
                     self._catch_up(offsets)
                     return
                 reached = reached or asyncio.ensure_future(in_logs(self._config().folder))
-                if reached.done() and (len(offsets) > 1 or self._config().machine is None):
+                has_company = len(offsets) > 1 or self._config().machine is None
+                if reached.done() and has_company and self._stores:
                     walls = [uptime() + each.wall for each in offsets]
                     self._start_unless_disputed(walls, reached.result())
                 await asyncio.sleep(_POLL_S)
@@ -100,7 +113,7 @@ class Timekeeper:
         """
         start = _starting_time(walls, reached)
         earliest = min((wall for wall in walls if wall >= reached > 0), default=start)
-        all_answer = len(walls) >= len(self._config().layout.machines)
+        all_answer = len(walls) >= len(self._config().layout.servers)
         if start - earliest > DISPUTE_S:
             if not self.problem:
                 self.problem = (
@@ -117,9 +130,10 @@ class Timekeeper:
         """A machine that was paused steps to a time that another has, and a majority bear out."""
         own, *others = offsets
         now = self._clock.now() - uptime()
-        running = [(own.wall, now), *((each.wall, each.cluster) for each in others if each.cluster)]
+        running = [(each.wall, each.cluster) for each in others if each.cluster]
+        running += [(own.wall, now)] * self._stores
         latest = sorted(map(max, running), reverse=True)
-        majority = len(self._config().layout.machines) // 2 + 1
+        majority = len(self._config().layout.servers) // 2 + 1
         if len(running) >= majority:
             target = min(max(cluster for _, cluster in running), latest[majority - 1])
             if target > now + LEAST_STEP_S:
@@ -127,7 +141,9 @@ class Timekeeper:
 
     async def _offsets(self) -> list[Clocks]:
         """The clocks of every machine that answers, this one's too, less this one's uptime."""
-        answers = await asyncio.gather(*map(self._offset, self._config().other_machines))
+        config = self._config()
+        storing = (each for each in config.other_machines if each.name in config.layout.servers)
+        answers = await asyncio.gather(*map(self._offset, storing))
         return [Clocks(time.time() - uptime(), None), *filter(None, answers)]
 
     async def _offset(self, machine: Machine) -> Clocks | None:

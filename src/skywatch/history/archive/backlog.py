@@ -1,4 +1,4 @@
-"""The listed segments that are not yet on two machines, and what each archiver is doing about them.
+"""The listed segments that are on too few machines, and what each archiver is doing about them.
 
 Archivers tell each other over the bus. Only one thing depends on that for safety: a report that an
 archiver holds a segment, which it sends after the files are synced.
@@ -10,7 +10,7 @@ from typing import Final
 
 import msgspec
 
-from skywatch.cluster.config import NodeSpec
+from skywatch.cluster.config import Layout, NodeSpec, Role
 from skywatch.cluster.node import Node
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.folder import Folder
@@ -18,13 +18,13 @@ from skywatch.history.archive.placement import COPIES, ENOUGH_TO_TRIM, ranked
 from skywatch.storage.log import Bus
 
 REPORT_S: Final = 2.0
-_SILENT_S: Final = 3.5 * REPORT_S
+_SILENT_REPORTS: Final = 3.5
 _SUBJECT: Final = "archive.report"
 
 
 class Report(msgspec.Struct, frozen=True):
     archiver: str
-    archived: int = 0  # the segments up to this one have been on two machines
+    archived: int = 0  # the segments up to this one have been on enough machines
     held: frozenset[int] = frozenset()  # the later ones in this archiver's folder
     writing: int = 0  # a segment's number
     fit: bool = True  # its disk works, and its machine is not slow
@@ -37,7 +37,9 @@ class Backlog:
         self.newest = newest  # of the listed segments
         self.pending: dict[int, Segment] = {}  # by number, rising
         self.own = Report(node.name, newest.archived)
-        self._heard: dict[str, tuple[float, Report]] = {}
+        self._heard: dict[str, tuple[float, Report]] = {}  # each with the time that it lapses
+        self._layout: Layout | None = None
+        self._quiet: set[str] = set()  # in that layout, the archivers of machines that only compute
         self._changed, self._to_tell = asyncio.Event(), asyncio.Event()
 
     @property
@@ -93,7 +95,7 @@ class Backlog:
     async def all_heard(self) -> None:
         """Wait until every archiver has reported, or would have."""
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_SILENT_S):
+            async with asyncio.timeout(_SILENT_REPORTS * REPORT_S):
                 while len(self._reports()) < len(self.archivers()):
                     await self.news()
 
@@ -115,7 +117,8 @@ class Backlog:
             async for message in inbox:
                 report = msgspec.msgpack.decode(message.data, type=Report)
                 if report.archiver != self._node.name:
-                    self._heard[report.archiver] = _now(), report
+                    silent_s = _SILENT_REPORTS * self._period_s(report.archiver)
+                    self._heard[report.archiver] = _now() + silent_s, report
                     self._settle()
 
     async def _tell(self) -> None:
@@ -123,17 +126,37 @@ class Backlog:
             self._to_tell.clear()
             await self._node.store.bus.publish(_SUBJECT, msgspec.msgpack.encode(self.own))
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(REPORT_S):
+                async with asyncio.timeout(self._period_s(self._node.name)):
                     await self._to_tell.wait()
             self._settle()
 
+    def _period_s(self, archiver: str) -> float:
+        """Between its reports, while it has no news. Every archiver hears them all.
+
+        So the more machines only compute, the more seldom each of theirs reports.
+        """
+        layout = self._node.newest_layout
+        if layout is not self._layout:
+            storing, archivers = layout.servers, layout.with_role(Role.ARCHIVER)
+            self._layout = layout
+            self._quiet = {each.name for each in archivers if each.machine not in storing}
+        return REPORT_S * (max(len(self._quiet) / COPIES, 1) if archiver in self._quiet else 1)
+
     def _reports(self) -> list[Report]:
-        since = _now() - _SILENT_S
-        return [self.own, *(report for when, report in self._heard.values() if when > since)]
+        now = _now()
+        return [self.own, *(report for until, report in self._heard.values() if until > now)]
+
+    def _is_safe(self, number: int) -> bool:
+        """Whether it would outlast any failure that the logs would."""
+        if self.holders(number) < ENOUGH_TO_TRIM:
+            return False
+        names = {report.archiver for report in self._reports() if number in report.held}
+        copies = sum(each.name in names for each in self.archivers())
+        return copies > self._node.newest_layout.survives
 
     def _settle(self) -> None:
         archived = max(report.archived for report in self._reports())
-        while self.holders(archived + 1) >= ENOUGH_TO_TRIM:
+        while self._is_safe(archived + 1):
             archived += 1
         held = frozenset(number for number in self.own.held if number > archived)
         self.own = msgspec.structs.replace(self.own, archived=archived, held=held)

@@ -65,7 +65,9 @@ class TickInput(NamedTuple):
     now: float
     consumed: dict[int, Consumed]
     slices: list[Slice]  # by ingest node, then by number
-    lagging: int  # how many failure domains have logs that are far behind, or have a backlog
+    lagging: int
+    """How many failure domains have logs that are far behind, or have a backlog. It is at most one
+    while the cluster is built to do without those logs' machines."""
 
 
 @dataclass
@@ -125,6 +127,8 @@ class Pacer:
     def __init__(self, now: float, consumed: Mapping[int, Consumed]) -> None:
         self.now = now
         self.domains: Mapping[int, str] = {}  # by ingest node; one left out is on its own
+        self.machines: Mapping[int, str] = {}  # the same
+        self.survives = 1  # so many machines' failures count as one data centre's
         self._busy_at = -math.inf  # the uptime of the last step at which any log was ahead
         self._holding_up: list[_Log] = []  # the logs for which that step waited
         self._spending = 1.0  # of their patience, each second
@@ -230,12 +234,14 @@ class Pacer:
         consumed = {ingest: log.consumed for ingest, log in drafts.items()}
         expected = min(now, clock - BEHIND_S)  # by the clock, as the shard's own lag adds to it
         overdue = now - STRIDE_S - BEHIND_S  # a restarted node may give all that it held at once
-        behind = (
+        behind = [
             ingest
             for ingest, log in drafts.items()
             if log.backlog or log.is_behind(expected) or log.oldest < overdue
-        )
-        return TickInput(now, consumed, slices, len({self.domains.get(i, i) for i in behind}))
+        ]
+        lagging = len({self.domains.get(each, each) for each in behind})
+        is_survived = len({self.machines.get(each, each) for each in behind}) <= self.survives
+        return TickInput(now, consumed, slices, min(lagging, 1) if is_survived else lagging)
 
     def _count_patience(self, clock: float, uptime_s: float) -> None:
         """It is given as the shard resumes, spent while it waits, and ends once on time."""

@@ -1,4 +1,4 @@
-"""The scorer node. Of a shard's two, the writer decides ticks, and the standby runs each again.
+"""The scorer node. A shard's writer decides ticks, and its standby runs each again.
 
 - Nothing leaves a scorer but through the shard's log, so a deposed writer's last tick is either
   committed, and then everyone's, or was never seen. It forgets that tick by loading a checkpoint.
@@ -14,7 +14,7 @@ import numpy as np
 from prometheus_client import Counter, Gauge
 
 from skywatch.base.jit import Array
-from skywatch.cluster.config import Role
+from skywatch.cluster.config import Layout, Role
 from skywatch.cluster.logs import Shard
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import LATE_S
@@ -27,6 +27,7 @@ from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.routing import Routing
 from skywatch.live.ingest.for_scorers.headroom import Headway
 from skywatch.live.scoring import checkpoints, desk, handover, recovery, succession
+from skywatch.live.scoring.inputs import Inputs
 from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.salvage import Salvage
 from skywatch.live.scoring.standby import Sealed, Standby, check_open
@@ -169,6 +170,7 @@ class Scorer:
         checkpointer = checkpoints.Checkpointer(node.store, self._shard, state, node.data_dir)
         routing.take_up(state.verified)
         publisher = self._publisher(state)
+        layout: Layout | None = None
         judging, stragglers = inputs.pacer.now, Stragglers(node.now)
         async with (
             node.store.bus.subscribe(handover.subject(self._shard)) as warnings,
@@ -182,10 +184,8 @@ class Scorer:
             tasks.create_task(inputs.hear_watermarks())
             saving = tasks.create_task(checkpointer.run())
             while True:
-                ingests = node.newest_layout.with_role(Role.INGEST)
-                domains = node.newest_layout.domains
-                inputs.pacer.domains = {each.index: domains[each.machine] for each in ingests}
-                inputs.include(inputs.pacer.domains)
+                if node.newest_layout is not layout:
+                    _follow_layout(inputs, layout := node.newest_layout)
                 due = await inputs.step(node.now)
                 judging = due.now
                 await routing.prepare(state.number, state.progress)
@@ -211,6 +211,14 @@ class Scorer:
                     saving.cancel()  # the standby needs the ledger
                 await self._departure.between_ticks(offers, state.bookmark)
                 await handover.stop_if_warned(node.store.bus, warnings)
+
+
+def _follow_layout(inputs: Inputs, layout: Layout) -> None:
+    pacer, domains = inputs.pacer, layout.domains
+    pacer.machines = {node.index: node.machine for node in layout.with_role(Role.INGEST)}
+    pacer.domains = {index: domains[machine] for index, machine in pacer.machines.items()}
+    pacer.survives = layout.survives
+    inputs.include(pacer.machines)
 
 
 def _count(verdicts: Array) -> None:

@@ -2,6 +2,7 @@
 
 One that cannot get the committed result has diverged, and starts again from a later checkpoint.
 During an upgrade the writer may have another engine. The standby then keeps a salvage current.
+A shard's third scorer is in reserve: it holds nothing until one of the other two has failed.
 """
 
 import asyncio
@@ -86,6 +87,8 @@ class Standby:
         return self.state is not None and self.state.number == number and not self.state.dirty
 
     def problem(self) -> str | None:
+        if self.duty.is_in_reserve:
+            return "its shard has no writer" if self.duty.rival_last is None else None
         if self.diverged and not self._node.is_last_resort:
             return "got another result than the writer; waiting for a checkpoint"
         if not (held := self.state or self.salvage) or not held.number:
@@ -99,6 +102,13 @@ class Standby:
     async def follow(self) -> None:
         """Runs until it is cancelled."""
         while True:
+            if self.duty.is_in_reserve:
+                self.hold(None)
+                self._node.facts["in_reserve"] = "yes"
+                try:
+                    await self.duty.until_needed()
+                finally:
+                    del self._node.facts["in_reserve"]
             try:
                 if self.diverged and (await self._newest()).engine != ENGINE_VERSION:
                     await self._keep_salvage()
@@ -133,6 +143,8 @@ class Standby:
         async with leaving as notices, aclosing(self._log.follow(first + 1)) as entries:
             until = first + _SALVAGE_TICKS
             async for entry in entries:
+                if self.duty.is_in_reserve:
+                    return
                 await salvage.take(entry.data)
                 if check_open(salvage.progress).engine == ENGINE_VERSION or entry.number > until:
                     return
@@ -182,6 +194,8 @@ class Standby:
         ahead = state.models.reading_ahead(state.progress.calibration)
         async with ahead, aclosing(self._log.follow(state.number + 1)) as entries:
             async for entry in entries:
+                if self.duty.is_in_reserve:
+                    return
                 tick, before = decode_tick(entry.data), state.progress
                 named = check_open(tick.progress).checkpoint
                 # A writer has started from a state that was not ours.

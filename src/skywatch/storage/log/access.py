@@ -3,7 +3,7 @@
 import hashlib
 import ssl
 import zlib
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Collection, Container, Mapping
 from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
@@ -12,7 +12,6 @@ from skywatch.base.spreading import failure_domains, interleaved
 ACCOUNT: Final = "skywatch"  # owns the streams
 SYSTEM: Final = "system"  # may ask the servers about themselves
 REPLICAS: Final = 3
-_STRIDES: Final = {"receptions": 1, "shard": 2}
 
 
 class Server(NamedTuple):
@@ -60,6 +59,7 @@ class Access(NamedTuple):
     listen: str = "127.0.0.1"  # the address that this machine's server binds
     keys: tuple[str, ...] = ()  # if any, only certificates with these keys are let in
     replicas: int = REPLICAS  # of a new lane. One that is being moved or resized has another number
+    computing: Mapping[str, str] = {}  # the places of the machines that have no server
 
     def passwords(self) -> list[str]:
         """As they are now, the one to use first. There are two while they are rotated."""
@@ -68,51 +68,49 @@ class Access(NamedTuple):
     def server(self, machine: str) -> Server:
         return next(server for server in self.servers if server.machine == machine)
 
+    def home_of(self, machine: str) -> str:
+        """The server that a machine uses first: its own, or else one in its place if there is one.
+
+        Machines with none take turns, so that each server carries about as much.
+        """
+        if (place := self.computing.get(machine)) is None:
+            return machine
+        near = [server for server in self.servers if server.place == place] or self.servers
+        alike = [name for name, its in self.computing.items() if its == place]
+        turn = alike.index(machine) if len(alike) > 1 else [*self.computing].index(machine)
+        return near[turn % len(near)].machine
+
     def holders_of(
         self, log: str, absent: Container[str] = (), *, aside: bool = False
     ) -> list[str]:
         """The machines that a new log starts on. An absent one is used only to spread it.
 
         Numbered logs go round the machines as their writers do, which evens out the traffic.
-        Those `aside` begin half way round, so that a checkpoint seldom shares a route with ticks.
+        Those `aside` begin half way round, so that a checkpoint shares fewer routes with ticks.
         """
         number, count = log.rpartition("-")[2], len(self.servers)
         first = int(number) if number.isdigit() else zlib.crc32(log.encode())
         start = (first + aside * count // 2) % count
         ring = self.servers[start:] + self.servers[:start]
-        if ring[0].datacenter:
-            stride = _STRIDES.get(log.partition("-")[0], 0)
-            head = self.servers[REPLICAS * (first + 1) % count] if aside else ring[0]
-            ring = tuple(dict.fromkeys([*self._across(head, stride), *ring]))
         present_first = sorted(ring, key=lambda server: server.machine in absent)
-        chosen = interleaved(present_first, lambda server: server.place)[:REPLICAS]
+        chosen = interleaved(present_first, lambda server: server.place)[: self.replicas]
         return [server.machine for server in chosen]
-
-    def _across(self, head: Server, stride: int) -> Iterator[Server]:
-        """One machine of each data centre, each this much further down its own than the last.
-
-        All that shares a long route waits for each of its lost packets. With a stride for each kind
-        of log, no two busy ones share a route on nine machines.
-        """
-        places = [*dict.fromkeys(self.places.values())]
-        rows = [[server for server in self.servers if server.place == place] for place in places]
-        at = places.index(head.place)
-        for step, row in enumerate(rows[at:] + rows[:at]):
-            yield row[(rows[at].index(head) + step * stride) % len(row)]
 
     @property
     def places(self) -> dict[str, str]:
+        """Of the machines that have a server."""
         return {server.machine: server.place for server in self.servers}
 
     @property
     def domains(self) -> dict[str, str]:
-        return failure_domains(self.places)
+        """Of all machines."""
+        return failure_domains({**self.places, **self.computing})
 
 
-def is_spread(holders: Iterable[str], places: Mapping[str, str]) -> bool:
+def is_spread(holders: Collection[str], places: Mapping[str, str]) -> bool:
     """Whether the machines that hold a lane are in as many places as they could be."""
     held = {places.get(machine, machine) for machine in holders}
-    return len(held) >= min(REPLICAS, len({*places.values()}))
+    return len(held) >= min(len(holders), len({*places.values()}))
 
 
 def user_of(account: str, password: str) -> str:

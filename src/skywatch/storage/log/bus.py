@@ -68,7 +68,10 @@ class Bus(ABC):
 
     @abstractmethod
     async def reaches(self, machine: str) -> bool:
-        """Whether that machine answers a knock, even if its server is dead."""
+        """Whether that machine answers a knock, even if its server is dead.
+
+        For one that only computes, the machine whose server it uses stands in.
+        """
 
     @abstractmethod
     async def is_cut_off(self) -> bool:

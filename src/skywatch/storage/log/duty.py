@@ -1,6 +1,7 @@
 """Which of several nodes writes a log. Fencing keeps it safe; this only keeps it quick and calm."""
 
 import asyncio
+import itertools
 import math
 import struct
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -16,7 +17,8 @@ from skywatch.storage.log.writer import Fenced, Writer
 BEAT_S: Final = 0.2
 SILENT_BEATS: Final = 5  # before a standby takes over
 SPARED_BEATS: Final = 3  # of those, if a whole data centre has fallen silent at the same time
-RANK_BEATS: Final = 2  # more for each rank after the first standby's
+RANK_BEATS: Final = 2  # more for each rank, while no writer has been heard of
+TURN_BEATS: Final = 25  # more for each ready standby that comes before it in line
 SETTLED_BEATS: Final = 15  # ready for this long before taking the duty back
 OUTPACING_BEATS: Final = 5  # ahead of a slow writer, less twice those not, to relieve it
 RELIEVED_BEATS: Final = 150  # in place of SETTLED_BEATS, for a node that was too slow
@@ -30,6 +32,8 @@ HEAD_START_S: Final = 1.0
 _WAITING_S: Final = 0.5  # a writer that has waited this long for storage is not itself slow
 _FENCING_S: Final = 1.5  # is not called off, as the writer may already have stopped
 _BEAT: Final = struct.Struct("<QQBf??")
+_CALL: Final = struct.Struct("<B?")  # a standby's rank, and whether it is fit to take over
+_CALL_BEATS: Final = 2
 
 
 class _Beat(NamedTuple):
@@ -45,6 +49,11 @@ class _Beat(NamedTuple):
         return self.stalled_s > STALLED_S
 
 
+class _Standby(NamedTuple):
+    is_fit: bool
+    silent: int = 0  # beats
+
+
 class Duty:
     """One node's claim to a log. Rank 0 is preferred, and takes the duty back once it is `ready`.
 
@@ -53,6 +62,9 @@ class Duty:
     waits for can have a longer `beat_s`, which stretches every wait and costs an idle cluster less.
     `prepare` is given the log's last entry, and is awaited just before each takeover.
     One that `is_awaited`, by a writer that wants to leave, takes over at once.
+
+    Standbys tell each other that they are there, and the lowest rank that is ready goes first.
+    Those behind it are in reserve: they need not keep up until it, or the writer, has failed.
 
     while True:
         async with duty.tenure() as writer:
@@ -76,7 +88,13 @@ class Duty:
         self._rank, self._beat_s, self._prepare = rank, beat_s, prepare
         self._ready, self._outpaces, self._hands_back = ready, outpaces, hands_back
         self._is_awaited = is_awaited
-        self._subject = f"duty.{log.name}"
+        self._subject, self._calls = f"duty.{log.name}", f"standby.{log.name}"
+        self._ahead: dict[int, _Standby] = {}  # by rank, those that come before it
+        self._needed = asyncio.Event()
+        if rank > 1:  # it expects one, so that it loads nothing in vain
+            self._ahead[rank - 1] = _Standby(is_fit=False)
+        else:
+            self._needed.set()
         self._epoch = 0  # the highest heard of
         # Each of these doubles a wait, so that rivals cannot duel.
         self._unheard_tenures = 0  # taken since another writer was last heard
@@ -93,6 +111,18 @@ class Duty:
         return self._rival.last if self._rival and self._missed < SILENT_BEATS else None
 
     @property
+    def is_in_reserve(self) -> bool:
+        return not self._needed.is_set()
+
+    async def until_needed(self) -> None:
+        await self._needed.wait()
+
+    @property
+    def _turn(self) -> int:
+        """How many standbys would take over before this one."""
+        return sum(standby.is_fit for standby in self._ahead.values())
+
+    @property
     def _missed(self) -> int:
         """Should the writer be elsewhere, a lane's leader is lost, and the takeover must wait."""
         return self._silent + SPARED_BEATS * self._bus.has_just_lost_a_datacenter
@@ -101,14 +131,15 @@ class Duty:
     async def tenure(self) -> AsyncIterator[Writer]:
         """Stand by, then take over. When deposed, the body is cancelled and the block ends."""
         async with self._bus.subscribe(self._subject, redundant=True) as inbox:
-            writer = await self._stand_by(inbox)
+            async with self._bus.subscribe(self._calls, redundant=True) as calls:
+                writer = await self._stand_by(inbox, calls)
             self._epoch, writer.has_standby = max(self._epoch, writer.epoch), True
             # A machine that is known to be slow says itself when it is well again.
             well = self._rival and not self._rival.slow and self._silent < RANK_BEATS
             relieving = bool(well) and self._is_outpacing()
             self._unheard_tenures += 1
             self._short_tenures += 1
-            self._rival = None
+            self._rival, self._ahead = None, {}
             term = asyncio.timeout(None)
             beating = asyncio.create_task(self._beat(writer, inbox, term, relieving))
             try:
@@ -123,13 +154,20 @@ class Duty:
                 writer.fenced = True
                 beating.cancel()
 
-    async def _stand_by(self, inbox: Inbox) -> Writer:
+    async def _stand_by(self, inbox: Inbox, calls: Inbox) -> Writer:
         self._silent = self._settled = self._outpacing = 0
         attempt: asyncio.Task[Writer] | None = None
         try:
-            while not (attempt and attempt.done()):
+            for beats in itertools.count():
+                if attempt and attempt.done():
+                    break
                 self._listen(inbox)
+                self._line_up(calls)
+                if beats % _CALL_BEATS == 0 and self._bus.connected:
+                    call = _CALL.pack(self._rank, self._is_fit())
+                    await self._bus.publish(self._calls, call, redundant=True)
                 if self._is_due() or (attempt and _uptime_s() < self._fencing_until):
+                    self._needed.set()
                     attempt = attempt or asyncio.create_task(self._take_over())
                     await asyncio.wait([attempt], timeout=self._beat_s)
                     continue
@@ -137,6 +175,7 @@ class Duty:
                     attempt.cancel()
                     attempt = None
                 await asyncio.sleep(self._beat_s)
+            assert attempt
             return attempt.result()
         finally:
             if attempt:
@@ -163,11 +202,31 @@ class Duty:
         if beat and math.isinf(beat.stalled_s):
             self._silent, self._rival = SILENT_BEATS, None
         outranked = beat is not None and beat.rank <= self._rank
-        fit = self._bus.connected and not self._bus.slow and self._ready()
+        fit = self._is_fit() and not self._turn
         self._settled = self._settled + 1 if fit and self._hands_back() and not outranked else 0
         rival, outpaces = self._rival, self._outpaces()
         quicker = fit and rival and (rival.slow or (outpaces and rival.stalled_s < _WAITING_S))
         self._outpacing = self._outpacing + 1 if quicker else max(self._outpacing - 2, 0)
+
+    def _is_fit(self) -> bool:
+        return self._bus.connected and not self._bus.slow and self._ready()
+
+    def _line_up(self, calls: Inbox) -> None:
+        """One ahead that is alive but behind wakes no reserve, which would add to an overload."""
+        step = self._bus.connected
+        ahead = {rank: it._replace(silent=it.silent + step) for rank, it in self._ahead.items()}
+        for rank, is_fit in (_CALL.unpack(message.data) for message in calls.drain()):
+            ahead[rank] = _Standby(is_fit)
+        writer = self._rival.rank if self._rival and not self._silent else None
+        self._ahead = {
+            rank: it
+            for rank, it in ahead.items()
+            if rank < self._rank and rank != writer and it.silent < SILENT_BEATS + _CALL_BEATS
+        }
+        if not self._ahead:
+            self._needed.set()
+        elif self._turn and writer is not None:
+            self._needed.clear()
 
     def _newest(self, inbox: Inbox) -> _Beat | None:
         """The latest writer's heartbeat, if one has come. Deposed writers' do not count."""
@@ -179,8 +238,8 @@ class Duty:
 
     def _is_due(self) -> bool:
         # With no writer known, as at a cluster's start, the preferred node gets a head start.
-        places = max(self._rank - 1, 0) if self._epoch else self._rank
-        patience = SILENT_BEATS + RANK_BEATS * places
+        head_start = 0 if self._epoch else RANK_BEATS * self._rank
+        patience = SILENT_BEATS + head_start + TURN_BEATS * self._turn
         if self._missed >= patience * _penalty(self._unheard_tenures) or self._is_awaited():
             return True
         relieved = self._rival is not None and self._rival.relieving

@@ -8,6 +8,7 @@ from functools import partial
 from typing import Any, Final, NamedTuple
 
 from skywatch.base.errors import FormatError
+from skywatch.base.spreading import majority
 from skywatch.storage.log.access import REPLICAS
 from skywatch.storage.log.hedging import first_answer
 from skywatch.storage.log.records import Record, decode
@@ -47,6 +48,11 @@ class Lane(ABC):
     @abstractmethod
     def round_trip_s(self) -> float:
         """To the furthest replica."""
+
+    @property
+    def majority(self) -> int:
+        """How many replicas make one."""
+        return majority(REPLICAS)
 
     @property
     def commit_s(self) -> float:
@@ -148,7 +154,7 @@ class Lane(ABC):
             for tail in () if found is None else found or [START]:
                 if tail.record.end.number >= number:
                     tails[replica] = tail
-            return max(tails.values()) if 2 * len(tails) > REPLICAS else None
+            return max(tails.values()) if len(tails) >= self.majority else None
 
         def attempts() -> Iterator[Coroutine[Any, Any, Placed | None]]:
             for pause_s in backoff(0.005, _READ_S):

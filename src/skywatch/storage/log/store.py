@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import Final, Self
 
-from skywatch.storage.log.access import REPLICAS, Access
+from skywatch.storage.log.access import Access
 from skywatch.storage.log.bus import Bus
 from skywatch.storage.log.jetstream.bus import NatsBus
 from skywatch.storage.log.jetstream.health import Health, survey
@@ -44,8 +44,9 @@ class Store:
 
     @property
     def has_every_log(self) -> bool:
-        """Whether each machine has a replica of every log, so that reading one is local."""
-        return len(self.links.all) <= REPLICAS
+        """Whether this machine has a replica of every log, so that reading one is local."""
+        access = self.links.access
+        return len(access.servers) <= access.replicas and self._machine not in access.computing
 
     async def log(self, name: str) -> Log:
         """Creates the log if it is new, which may wait for an election. So open logs at start."""

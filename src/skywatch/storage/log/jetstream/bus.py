@@ -28,9 +28,14 @@ class NatsBus(Bus):
 
     @property
     def connected(self) -> bool:
-        domains = self._links.domains
+        domains = self._domains()
         reached = {domain for name, domain in domains.items() if self._links.all[name].linked}
         return 2 * len(reached) >= len({*domains.values()})
+
+    def _domains(self) -> dict[str, str]:
+        """The failure domain of each server."""
+        links = self._links
+        return {server.machine: links.domains[server.machine] for server in links.access.servers}
 
     @property
     def has_just_lost_a_datacenter(self) -> bool:
@@ -39,12 +44,12 @@ class NatsBus(Bus):
         return bool(lately - {link.server.datacenter for link in links if link.linked} - {None})
 
     async def reaches(self, machine: str) -> bool:
-        return bool(await self._reached({machine}))
+        return bool(await self._reached({self._links.access.home_of(machine)}))
 
     async def is_cut_off(self) -> bool:
         if self.connected:
             return False
-        domains = self._links.domains
+        domains = self._domains()
         reached = {domains[machine] for machine in await self._reached({*domains})}
         return len({*domains.values()} - reached) > 1 and not self.connected
 
@@ -110,7 +115,7 @@ class NatsBus(Bus):
         on_detour: Callable[[], None] = lambda: None,
     ) -> bytes:
         async with asyncio.timeout(timeout_s):
-            if (link := self._links.all.get(at)) and link.responsive:
+            if (link := self._links.all.get(self._links.access.home_of(at))) and link.responsive:
                 replies = await link.ask(subject, data, 2 * timeout_s)
                 if replies and not replies[0].status:
                     return replies[0].data

@@ -4,7 +4,8 @@ import asyncio
 from itertools import chain
 from typing import Final, NamedTuple
 
-from skywatch.storage.log.access import REPLICAS, is_spread
+from skywatch.base.spreading import majority
+from skywatch.storage.log.access import Access, is_spread
 from skywatch.storage.log.bus import Bus
 from skywatch.storage.log.jetstream.keepers import ask_keeper
 from skywatch.storage.log.jetstream.lanes import lane_names
@@ -16,10 +17,20 @@ _SETTLE_PROBES: Final = 6  # for a new process to connect
 _NOT_SPREAD: Final = "not yet spread over the data centres"
 
 
+class Quorum(NamedTuple):
+    machines: frozenset[str]  # that can do a job now
+    fewest: int  # that it takes
+
+    @property
+    def slack(self) -> int:
+        return len(self.machines) - self.fewest
+
+
 class Health(NamedTuple):
     majority: bool  # every log can be written
     servers: dict[str, str]  # by machine: "up", or what is wrong
     problems: list[str]
+    quorums: frozenset[Quorum] = frozenset()  # of the lanes
 
     @property
     def ok(self) -> bool:
@@ -46,10 +57,23 @@ async def survey_lanes(links: Links) -> Health:
     problems = [f"storage on {name} is {state}" for name, state in servers.items() if state != "up"]
     groups = await lane_groups(links)
     if groups is None:
-        return Health(False, servers, [*problems, "the storage servers have no leader"])
-    writable = {name.partition("_")[0] for name, group in groups.items() if group and group.current}
-    majority = all(name.partition("_")[0] in writable for name in groups)
-    return Health(majority, servers, problems + _lane_problems(groups, links.access.places))
+        problems.append("the storage servers have no leader")
+        return Health(False, servers, problems, frozenset([_unknown(links)]))
+    led = {name: group for name, group in groups.items() if group}
+    writable = {name.partition("_")[0] for name, group in led.items() if _quorum(group).slack >= 0}
+    is_writable = all(name.partition("_")[0] in writable for name in groups)
+    quorums = frozenset(_quorum(group) if group else _unknown(links) for group in groups.values())
+    return Health(is_writable, servers, problems + _lane_problems(groups, links.access), quorums)
+
+
+def _quorum(group: Group) -> Quorum:
+    return Quorum(frozenset([group.leader, *group.current]), majority(len(group.members)))
+
+
+def _unknown(links: Links) -> Quorum:
+    """For a lane that cannot be asked. Any server that is left may be one that it needs."""
+    linked = frozenset(name for name, link in links.all.items() if link.linked)
+    return Quorum(linked, len(linked) + 1)
 
 
 async def lane_groups(links: Links) -> dict[str, Group | None] | None:
@@ -60,7 +84,7 @@ async def lane_groups(links: Links) -> dict[str, Group | None] | None:
     return dict(zip(names, groups, strict=True))
 
 
-def _lane_problems(groups: dict[str, Group | None], places: dict[str, str]) -> list[str]:
+def _lane_problems(groups: dict[str, Group | None], access: Access) -> list[str]:
     lanes: dict[str, list[str]] = {}
     for name, group in groups.items():
         if group is None:
@@ -68,9 +92,9 @@ def _lane_problems(groups: dict[str, Group | None], places: dict[str, str]) -> l
             continue
         for machine in group.behind:
             lanes.setdefault(f"the replica on {machine} is behind", []).append(name)
-        if len(group.members) < REPLICAS:
+        if len(group.members) < access.replicas:
             lanes.setdefault("too few replicas", []).append(name)
-        elif not is_spread(group.members, places):
+        elif not is_spread(group.members, access.places):
             lanes.setdefault(_NOT_SPREAD, []).append(name)
     return [
         f"{problem}: {names[0]}" + (f" and {len(names) - 1} more" if names[1:] else "")

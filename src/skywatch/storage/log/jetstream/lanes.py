@@ -11,7 +11,8 @@ from typing import Any, Final
 import msgspec
 import structlog
 
-from skywatch.storage.log.access import REPLICAS, machine_tag
+from skywatch.base.spreading import majority
+from skywatch.storage.log.access import machine_tag
 from skywatch.storage.log.hedging import first_answer
 from skywatch.storage.log.jetstream.link import Link
 from skywatch.storage.log.jetstream.links import Links
@@ -83,6 +84,10 @@ class NatsLane(Lane):
     def round_trip_s(self) -> float:
         return self._links.round_trip_s
 
+    @property
+    def majority(self) -> int:
+        return majority(self._links.access.replicas)
+
     async def create(self) -> None:
         """Return once the stream exists.
 
@@ -103,9 +108,20 @@ class NatsLane(Lane):
 
     async def move_to(self, machines: Collection[str]) -> None:
         """Return once JetStream has begun to. It would ignore a placement that it has on record."""
-        for config in (self._config, self._config_on(machines)):
-            while not succeeded(await call(self._links, f"STREAM.UPDATE.{self.name}", config)):
-                await asyncio.sleep(_LOOK_S)
+        await self._update(self._config(len(machines)))
+        await self._update(self._config_on(machines))
+
+    async def resize(self, size: int, to: int) -> None:
+        """Return once JetStream has begun to add or drop replicas, which it chooses itself.
+
+        It keeps those that run, and cannot change a lane's placement and its size in one update.
+        """
+        await self._update(self._config(size))
+        await self._update(self._config(to))
+
+    async def _update(self, config: dict[str, object]) -> None:
+        while not succeeded(await call(self._links, f"STREAM.UPDATE.{self.name}", config)):
+            await asyncio.sleep(_LOOK_S)
 
     async def _is_served(self) -> bool:
         for replica in self.replicas():
@@ -135,7 +151,7 @@ class NatsLane(Lane):
         """A server must match all the tags, so the only way to name several is to bar the rest."""
         others = (machine for machine in self._links.access.places if machine not in machines)
         tags = [f"!{machine_tag(machine)}" for machine in others]
-        return self._config | ({"placement": {"tags": tags}} if tags else {})
+        return self._config(len(machines)) | ({"placement": {"tags": tags}} if tags else {})
 
     async def append(self, after: int, raw: bytes) -> bool:
         if (now := asyncio.get_running_loop().time()) > self._detour_ends:
@@ -172,17 +188,14 @@ class NatsLane(Lane):
         return succeeded(await call(self._links, f"STREAM.PURGE.{self.name}", {"seq": before}, 10))
 
     def replicas(self) -> list[str]:
-        """Only those known to hold one, if that is all of them. Their neighbours seldom do."""
+        """Only those known to hold one, if that is all of them."""
         machines = [link.server.machine for link in self._links.usable()]
         known = [machine for machine in machines if machine in self._holders]
-        if len(known) >= REPLICAS:
+        if len(known) >= self._links.access.replicas:
             return known
         if (now := asyncio.get_running_loop().time()) > self._strangers_until:
             self._strangers, self._strangers_until = set(), now + _MEMORY_S
-        domains = self._links.domains
-        held = {domains.get(machine) for machine in known}
-        neighbours = {machine for machine in machines if domains.get(machine) in held} - {*known}
-        return sorted(machines, key=(self._strangers | neighbours).__contains__)
+        return sorted(machines, key=self._strangers.__contains__)
 
     async def fetch(self, replica: str, start: int | None, limit: int) -> Raw | None:
         request: dict[str, object] = {"last_by_subj": f"lane.{self.name}"}
@@ -230,13 +243,12 @@ class NatsLane(Lane):
 
         self._reports[replica] = asyncio.create_task(report())
 
-    @property
-    def _config(self) -> dict[str, object]:
+    def _config(self, size: int) -> dict[str, object]:
         subject = f"lane.{self.name}"
         return {
             "name": self.name,
             "subjects": [subject],
-            "num_replicas": REPLICAS,
+            "num_replicas": size,
             "storage": "file",
             "allow_direct": True,
             "deny_delete": True,

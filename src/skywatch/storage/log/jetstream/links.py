@@ -4,6 +4,7 @@ A probe goes out through the server in use, and should come back through all.
 A frozen or cut-off server shows within four probes, a tenth of a second apart, long before
 TCP would notice.
 
+A cluster has only a few servers, so this costs each machine the same however many there are.
 While all is well, only the machine's keeper probes, and it reports to the other processes. Each
 of those probes for itself whenever a report is overdue, or leaves any server in doubt.
 """
@@ -12,13 +13,12 @@ import asyncio
 import math
 import secrets
 from collections import defaultdict, deque
-from collections.abc import Iterable
 from typing import Final
 
 import msgspec
 
 from skywatch.base.spreading import interleaved
-from skywatch.storage.log.access import REPLICAS, Access, Server
+from skywatch.storage.log.access import REPLICAS, Access
 from skywatch.storage.log.jetstream.distances import LONGEST_ROUND_TRIP_S, remeasured
 from skywatch.storage.log.jetstream.link import PROBE_S, Link
 from skywatch.storage.log.jetstream.wire import Handler, Received
@@ -37,12 +37,8 @@ class _Report(msgspec.Struct, frozen=True, array_like=True):
 
 class Links:
     def __init__(self, access: Access, machine: str | None) -> None:
-        names = [server.machine for server in access.servers]
-        start = names.index(machine) if machine in names else secrets.randbelow(len(names))
-        ring = access.servers[start:] + access.servers[:start]
-        nearest_first = sorted(ring, key=lambda server: server.place != ring[0].place)
-        self.access, self.machine, self.domains = access, machine, access.domains
-        self.all = {server.machine: Link(server) for server in nearest_first}
+        self.machine, self._stray_turn = machine, secrets.randbits(16)
+        self.all: dict[str, Link] = {}  # nearest first
         self.slow: frozenset[str] = frozenset()  # machines, as their keepers say
         self.is_prober = False  # for its machine
         self.round_trips_s = defaultdict[str, deque[float]](lambda: deque(maxlen=_TIMED_PROBES))
@@ -53,12 +49,11 @@ class Links:
         other processes move their subscriptions too."""
         self._standings: dict[Link, bool] = {}
         self._probes = f"probe.{secrets.token_hex(8)}"
-        self._nearest = nearest_first[0].machine
-        self._reports = f"links.{self._nearest}"
         self._report = _Report()  # the last one heard; empty once it is overdue
         self._overdue: asyncio.TimerHandle | None = None
         self._in_doubt = asyncio.Event()
         self._subjects: dict[Handler, tuple[str, int]] = {}
+        self.learn(access)
 
     @property
     def is_calm(self) -> bool:
@@ -85,14 +80,23 @@ class Links:
             links = interleaved(links, lambda link: link.server.place) if apart else links
         return sorted(links, key=drawbacks)
 
-    def learn(self, servers: Iterable[Server]) -> None:
-        """Reach these servers from now on, at these addresses, and no others but the nearest."""
-        self.access = self.access._replace(servers=tuple(servers))
-        self.domains = self.access.domains
-        kept = {*self.domains, self._nearest}
-        self.all = {name: link for name, link in self.all.items() if name in kept}
-        for server in self.access.servers:
-            self.all.setdefault(server.machine, Link(server)).server = server
+    def learn(self, access: Access) -> None:
+        """Reach these servers from now on. A machine that has been dropped keeps its own too."""
+        self.access, self.domains = access, access.domains
+        servers = {server.machine: server for server in access.servers}
+        names, home = [*servers], access.home_of(self.machine or "")
+        start = names.index(home) if home in servers else self._stray_turn % len(names)
+        ring = [servers[name] for name in names[start:] + names[:start]]
+        own = self.all.get(self.machine or "")
+        if own and self.machine not in servers and (self.is_prober or home == self.machine):
+            ring.insert(0, own.server)
+        known, self.all = self.all, {}
+        for server in sorted(ring, key=lambda server: server.place != ring[0].place):
+            self.all[server.machine] = link = known.get(server.machine) or Link(server)
+            link.server = server
+        self._nearest = ring[0].machine
+        self._reports = f"links.{self.machine or self._nearest}"
+        self._subjects.setdefault(self._on_report, (self._reports, 1))
         self._in_doubt.set()
 
     async def subscribe(self, handler: Handler, subject: str, servers: int) -> None:
@@ -133,12 +137,16 @@ class Links:
             if link.linked and max(link.unheard, link.unlinked) < _DOUBTED_PROBES
         )
         report = msgspec.msgpack.encode(_Report(well, self.slow, self.distances_s))
-        await self.all[self._nearest].publish(self._reports, report)
+        await self._tell(report)
         if all(link.steady if name in well else link.is_gone for name, link in self.all.items()):
             if len(self.all) > REPLICAS:
                 await asyncio.sleep(_REPORT_S)
-                await self.all[self._nearest].publish(self._reports, report)
+                await self._tell(report)
             await asyncio.sleep(_REPORT_S - PROBE_S)
+
+    async def _tell(self, report: bytes) -> None:
+        for link in self.usable()[:1]:
+            await link.publish(self._reports, report)
 
     async def _maintain(self, link: Link) -> None:
         def on_probe(message: Received) -> None:
@@ -149,10 +157,7 @@ class Links:
             if (sender := self.all.get(through, link)) is not link:
                 link.unlinked = sender.unlinked = 0
 
-        subjects: dict[str, Handler] = {self._probes: on_probe}
-        if link.server.machine == self._nearest:
-            subjects[self._reports] = self._on_report
-        await link.maintain(self.access, subjects, self._in_doubt.set)
+        await link.maintain(self.access, {self._probes: on_probe}, self._in_doubt.set)
 
     async def _probe(self) -> None:
         best, now = self.usable()[:1], asyncio.get_running_loop().time()
@@ -173,7 +178,8 @@ class Links:
 
     def _set_distances(self, distances_s: dict[str, float]) -> None:
         """This machine's own data centre is the nearest, however busy its servers are."""
-        self.distances_s, own = distances_s, self.access.places.get(self.machine or "")
+        places = {**self.access.places, **self.access.computing}
+        self.distances_s, own = distances_s, places.get(self.machine or "")
         for link in self.all.values():
             far_s = 0.0 if link.server.place == own else distances_s.get(link.server.place, 0.0)
             link.distance_s = min(far_s, LONGEST_ROUND_TRIP_S)
@@ -199,7 +205,7 @@ class Links:
     def _is_vouched_for(self) -> bool:
         return (
             not self.is_prober
-            and self._nearest in self._report.well
+            and bool(self._report.well)
             and all(
                 link.steady if name in self._report.well else link.is_gone
                 for name, link in self.all.items()

@@ -4,17 +4,18 @@ Then no one machine's death leaves the log waiting for an election. A writer tha
 keeps both leaders off its own machine, since a takeover needs both lanes. Any other keeps one
 there, which saves each entry a trip across the network. With data centres, read those for machines.
 
-While a data centre's replica is away, one more death would stop both lanes wherever they were led.
-So both are then led from beside the writer, and each entry crosses between the other two once.
+While only a bare majority of replicas is left, one more death would stop both lanes wherever they
+were led. So both are then led from beside the writer, and each entry crosses a long link once.
 Safety never depends on this.
 """
 
 import asyncio
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from itertools import product
 from typing import Any, Final, NamedTuple, Self
 
+from skywatch.base.spreading import majority
 from skywatch.storage.log.access import machine_of
 from skywatch.storage.log.bus import Bus
 from skywatch.storage.log.jetstream.keepers import COPYING, ask_keeper, is_fit_to_lead
@@ -37,7 +38,8 @@ class Group(NamedTuple):
     leader: str
     current: list[str]  # the followers that have caught up
     behind: list[str]
-    is_moving: bool = False  # to other machines
+    is_moving: bool = False  # to other machines, or to another size
+    size: int = 0  # how many members it is meant to have
 
     @property
     def members(self) -> list[str]:
@@ -45,10 +47,11 @@ class Group(NamedTuple):
 
     @classmethod
     def of(cls, info: dict[str, Any] | None) -> Self | None:
-        cluster = (info or {}).get("cluster", {})
+        cluster, config = ((info or {}).get(part, {}) for part in ("cluster", "config"))
         if not cluster.get("leader"):
             return None
-        group = cls(machine_of(cluster["leader"]), [], [], "desired" in cluster)
+        size = config.get("num_replicas", 0)
+        group = cls(machine_of(cluster["leader"]), [], [], "desired" in cluster, size)
         for peer in cluster.get("replicas", []):
             # A silence of 0 means either never heard or heard this very moment.
             silent_ns, lag = peer.get("active", 0), peer.get("lag", 0)
@@ -87,16 +90,26 @@ async def hand_over(links: Links, lane: str, target: str) -> None:
 
 
 def next_move(
-    groups: Sequence[Group], machine: str, has_standby: bool = True, slow: Collection[str] = ()
+    groups: Sequence[Group],
+    machine: str,
+    has_standby: bool = True,
+    slow: Collection[str] = (),
+    domains: Mapping[str, str] | None = None,
 ) -> tuple[int, str] | None:
     """Which lane to move, and where, for a writer on `machine`. None if no move would help."""
+
+    def domain(name: str) -> str:
+        return (domains or {}).get(name, name)
 
     def cost(leaders: tuple[str, ...]) -> tuple[int, ...]:
         # Leaders together stall the log if that machine dies. One beside the writer stalls only a
         # takeover, and with two machines left, one more death ends the majority anyway.
         moves = sum(new != group.leader for new, group in zip(leaders, groups, strict=True))
-        beside = leaders.count(machine) if has_standby else machine not in leaders
-        return sum(leader in slow for leader in leaders), -len(set(leaders)), beside, moves
+        places = [*map(domain, leaders)]
+        beside = places.count(domain(machine))
+        if not has_standby:
+            beside = (not beside) + (machine not in leaders)
+        return sum(leader in slow for leader in leaders), -len(set(places)), beside, moves
 
     best = min(product(*([group.leader, *group.current] for group in groups)), key=cost)
     return _towards(best, groups)
@@ -123,7 +136,7 @@ class Placer:
             groups = [group for lane in lanes if (group := await self._look_at(lane))]
             if len(groups) < len(lanes):
                 continue
-            if all(map(self._lacks_a_datacenter, groups)):
+            if all(map(self._has_a_bare_majority, groups)):
                 is_placed = await self._bring_near(writer, lanes, groups)
             elif await self._awaits_a_copy(groups):
                 is_placed = False
@@ -135,8 +148,8 @@ class Placer:
     async def _keep_apart(
         self, writer: Writer, lanes: list[Lane], groups: list[Group], machine: str
     ) -> bool:
-        home = self._home(groups[0], machine)
-        wish = home, writer.has_standby, self._links.slow
+        home = machine if writer.has_standby else self._links.access.home_of(machine)
+        wish = home, writer.has_standby, self._links.slow, self._links.domains
         if move := next_move(groups, *wish):
             if self._is_rested(lanes[move[0]]):
                 await self._move(writer, lanes[move[0]], groups[move[0]].leader, move[1])
@@ -151,26 +164,36 @@ class Placer:
 
     async def _bring_near(self, writer: Writer, lanes: list[Lane], groups: list[Group]) -> bool:
         """The writer then uses each lane for a while, since only an idle one leaps."""
-        left = sorted([groups[0].leader, *groups[0].current])
-        best = min(left, key=lambda each: (each in self._links.slow, self._distance_s(each)))
-        if move := _towards([best] * len(groups), groups):
+
+        def drawbacks(name: str) -> tuple[bool, float]:
+            return name in self._links.slow, self._distance_s(name)
+
+        nearest = [min([group.leader, *group.current], key=drawbacks) for group in groups]
+        if move := _towards(nearest, groups):
             if self._is_rested(lanes[move[0]], _BRIEF_REST_S):
-                await self._move(writer, lanes[move[0]], groups[move[0]].leader, best)
+                await self._move(writer, lanes[move[0]], groups[move[0]].leader, move[1])
         elif all(map(self._is_rested, lanes)):
             self._change_to(writer, lanes[-1])
         return not move
 
-    def _lacks_a_datacenter(self, group: Group) -> bool:
+    def _has_a_bare_majority(self, group: Group) -> bool:
         spread = filter(self._is_in_a_datacenter, group.behind)
-        return any(not self._links.all[each].linked for each in spread)
+        away = [
+            each for each in spread if each in self._links.all and not self._links.all[each].linked
+        ]
+        return len(group.members) - len(away) <= majority(len(group.members)) and bool(away)
 
     async def _awaits_a_copy(self, groups: list[Group]) -> bool:
         """Leaders that were brought near stay, or a returned replica's copy would start again."""
-        leader, *others = {group.leader for group in groups}
-        if others or leader in self._links.slow or not self._is_in_a_datacenter(leader):
+        domains, leaders = self._links.domains, [group.leader for group in groups]
+        are_together = len({domains.get(each) for each in leaders}) == 1
+        is_slow = not self._links.slow.isdisjoint(leaders)
+        if is_slow or not (are_together and self._is_in_a_datacenter(leaders[0])):
             return False
         said = [await ask_keeper(self._bus, each) for each in groups[0].current]
-        return any(group.behind for group in groups) or any(COPYING in each for each in said)
+        linked = {name for name, link in self._links.all.items() if link.linked}
+        is_coming = any(linked.intersection(group.behind) for group in groups)
+        return is_coming or any(COPYING in each for each in said)
 
     def _is_in_a_datacenter(self, machine: str) -> bool:
         return self._links.domains.get(machine, machine) != machine
@@ -186,12 +209,6 @@ class Placer:
         if group:
             group.current.sort(key=self._distance_s, reverse=True)
         return group
-
-    def _home(self, group: Group, machine: str) -> str:
-        """The replica that would fail together with this machine."""
-        domains = self._links.domains
-        beside = (each for each in group.members if domains.get(each, each) == domains.get(machine))
-        return machine if machine in group.members else next(beside, machine)
 
     def _distance_s(self, machine: str) -> float:
         return link.distance_s if (link := self._links.all.get(machine)) else math.inf

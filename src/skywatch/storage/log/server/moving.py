@@ -1,8 +1,9 @@
-"""Moving replicas between machines, and taking a server out of the cluster.
+"""Moving replicas between machines, changing their number, and taking a server out of the cluster.
 
 JetStream adds the new replica before it drops the old one. But it does not know of damage, and is
-content once any two have caught up. So a lane moves only when the two replicas that stay have been
-read in full, and the next only when the new one has. A log's other lane works on meanwhile.
+content once a majority has caught up. So a lane changes by one replica at a time, only when those
+that stay and run have been read in full, and the next only when the new one has. A log's other
+lane works on meanwhile.
 """
 
 import asyncio
@@ -14,7 +15,8 @@ from typing import Final, NamedTuple, TypeAlias
 import msgspec
 import structlog
 
-from skywatch.storage.log.access import REPLICAS, SYSTEM, machine_of
+from skywatch.base.spreading import majority
+from skywatch.storage.log.access import SYSTEM, machine_of
 from skywatch.storage.log.jetstream.connection import BROKEN, cancellable, connection
 from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.lanes import NatsLane, call
@@ -27,6 +29,7 @@ from skywatch.storage.log.server.scrub import is_whole, whole_elsewhere
 
 _LOOK_S: Final = 0.25
 _ANSWER_S: Final = 2.0
+_REGISTRY: Final = "registry_ledger"
 
 _log = structlog.get_logger()
 
@@ -44,15 +47,26 @@ class Move(NamedTuple):
         return {*holders[self.lane], self.target} - {self.source}
 
 
+class Resize(NamedTuple):
+    lane: str
+    size: int
+    to: int
+
+
 async def settle(
-    links: Links, outgoing: Collection[str] = (), evenly: bool = False, pause: Pause | None = None
+    links: Links,
+    outgoing: Collection[str] = (),
+    evenly: bool = False,
+    pause: Pause | None = None,
+    size: int = 0,
 ) -> set[str] | None:
-    """Make every move that can be made now: off `outgoing` machines, and into more data centres.
+    """Make every change that can be made now: off `outgoing` machines, into more data centres,
+    and to `size` replicas, which by default is as many as a new lane gets.
 
     Returns the machines that then hold replicas, or None if that is unknown or more is to come.
     A lane that cannot move holds up only its own machines.
     """
-    stuck = set[str]()
+    stuck, size = set[str](), size or links.access.replicas
     while (groups := await lane_groups(links)) is not None:
         alive = {name for name, link in links.all.items() if link.linked}
         all_answer = alive == links.all.keys()
@@ -62,21 +76,24 @@ async def settle(
                 await call(links, f"STREAM.CANCEL_MOVE.{lane}")
             return None
         holders = {lane: _holders(links, group.members) for lane, group in led.items()}
+        sizes = {lane: group.size for lane, group in led.items()}
         places = links.access.places
         targets = [name for name in places if name in alive and name not in outgoing]
-        move = move_off(outgoing, holders, places, targets, stuck)
+        move = move_off(outgoing, holders, places, targets, stuck, sizes)
         if not move and all_answer and not outgoing:
-            move = next_move(holders, places, evenly)
-        if not move:
+            move = next_move(holders, places, evenly and {*sizes.values()} <= {size})
+        if not (change := move or next_resize(sizes, size, holders, targets, stuck)):
             unled = [await _holders_unled(links, lane) for lane in groups.keys() - led.keys()]
             is_done = all(unled) and (outgoing or not (unled or (evenly and not all_answer)))
+            unsized = (it > size or (it < size and not outgoing) for it in sizes.values())
+            is_done = is_done and not any(unsized)
             return set().union(*holders.values(), *unled) if is_done else None
         if pause:
             await pause()
-        if not await _make(links, move, holders):
-            if not outgoing:
+        if not await _make(links, change, holders[change.lane]):
+            if move and not outgoing:
                 break
-            stuck.add(move.lane)
+            stuck.add(change.lane)
     return None
 
 
@@ -86,16 +103,18 @@ def move_off(
     places: Places,
     targets: Collection[str],
     stuck: Collection[str] = (),
+    sizes: Mapping[str, int] | None = None,
 ) -> Move | None:
     """To the emptiest target that keeps the lane as widely spread as it can be.
 
-    A lane that was made just as one of its machines was dropped only needs a third replica.
+    A lane that was made just as one of its machines was dropped only needs its last replica.
     """
     counts = Counter(machine for held in holders.values() for machine in held)
+    short = {lane for lane, size in (sizes or {}).items() if len(holders[lane]) < size}
     moves = (
         Move(lane, source, target)
         for lane, held in holders.items()
-        for source in ([""] if len(held) < REPLICAS else sorted({*held} & {*sources}))
+        for source in ([""] if lane in short else sorted({*held} & {*sources}))
         for target in targets
         if target not in held and lane not in stuck
     )
@@ -105,6 +124,27 @@ def move_off(
         return is_ready, _widening(move, holders, places), -counts[move.target]
 
     return max(moves, key=merits, default=None)
+
+
+def next_resize(
+    sizes: Mapping[str, int],
+    wanted: int,
+    holders: Holders,
+    targets: Collection[str],
+    stuck: Collection[str] = (),
+) -> Resize | None:
+    """One replica more or fewer, for a lane that has another number than is wanted.
+
+    Readers count the registry's majority by the larger number meanwhile. So it is the first to
+    grow, and the last to shrink.
+    """
+    steps = [
+        Resize(lane, size, size + (1 if size < wanted else -1))
+        for lane, size in sorted(sizes.items())
+        if lane not in stuck
+        and (size > wanted or (size < wanted and {*targets} - {*holders[lane]}))
+    ]
+    return min(steps, key=lambda it: (it.lane == _REGISTRY) * (it.size - it.to), default=None)
 
 
 def next_move(holders: Holders, places: Places, evenly: bool = True) -> Move | None:
@@ -157,26 +197,35 @@ async def expel(links: Links, ids: Collection[str]) -> None:
                         await client.request("$JS.API.SERVER.REMOVE", request, _ANSWER_S)
 
 
-async def _make(links: Links, move: Move, holders: Holders) -> bool:
-    """False if a machine that it needs is not well. The move may then still be under way."""
-    lane, result = NatsLane(links, move.lane), move.result(holders)
+async def _make(links: Links, change: Move | Resize, held: Collection[str]) -> bool:
+    """False if a machine that it needs is not well. The change may then still be under way."""
+    lane, alive = NatsLane(links, change.lane), {m for m, link in links.all.items() if link.linked}
+    source = change.source if isinstance(change, Move) else ""
+    stayers = alive.intersection(held) - {source}
+    needed = stayers | {change.target} if isinstance(change, Move) else alive
 
     async def copy() -> bool:
         await lane.fence()  # an empty replica could not be told from one that does not answer
-        if len(await whole_elsewhere(lane, move.source)) < REPLICAS - 1:
+        whole = await whole_elsewhere(lane, source)
+        if len(stayers) < majority(len(held)) or not stayers.issubset(whole):
             return False
-        _log.info("moving a replica", **move._asdict())
-        await lane.move_to(result)
-        while not (group := await group_of(links, move.lane)) or group.is_moving:
+        if isinstance(change, Move):
+            _log.info("moving a replica", **change._asdict())
+            await lane.move_to(change.result({change.lane: held}))
+        else:
+            _log.info("changing a lane's number of replicas", **change._asdict())
+            await lane.resize(change.size, change.to)
+        while not (group := await group_of(links, change.lane)) or group.is_moving:
             await asyncio.sleep(_LOOK_S)
-        moved = move.target in _holders(links, group.members)  # unless it was cancelled
-        while moved and not await is_whole(lane, move.target):
-            await asyncio.sleep(_LOOK_S)
-        return moved
+        after = {*_holders(links, group.members)}
+        for added in after.difference(held) & alive:
+            while not await is_whole(lane, added):
+                await asyncio.sleep(_LOOK_S)
+        return after != {*held}  # unless it was cancelled
 
     copying = asyncio.create_task(copy())
     try:
-        while not copying.done() and all(links.all[name].linked for name in result):
+        while not copying.done() and all(links.all[name].linked for name in needed):
             await asyncio.wait([copying], timeout=_LOOK_S)
         return copying.done() and copying.result()
     finally:
@@ -189,7 +238,8 @@ async def _holders_unled(links: Links, lane: str) -> list[str]:
     for info in (answer or {}).get("streams") or ():
         cluster = info.get("cluster", {})
         members = [machine_of(peer["name"]) for peer in cluster.get("replicas", ())]
-        if len(held := _holders(links, members)) >= REPLICAS and "desired" not in cluster:
+        held = _holders(links, members)
+        if len(held) >= info["config"]["num_replicas"] and "desired" not in cluster:
             return held
     return []
 
