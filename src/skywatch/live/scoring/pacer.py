@@ -239,9 +239,10 @@ class Pacer:
             for ingest, log in drafts.items()
             if log.backlog or log.is_behind(expected) or log.oldest < overdue
         ]
-        lagging = len({self.domains.get(each, each) for each in behind})
-        is_survived = len({self.machines.get(each, each) for each in behind}) <= self.survives
-        return TickInput(now, consumed, slices, min(lagging, 1) if is_survived else lagging)
+        is_survived = len({self.machines.get(i, i) for i in behind}) <= self.survives
+        most = 1 if is_survived else len(behind)
+        lagging = min(most, len({self.domains.get(i, i) for i in behind}))
+        return TickInput(now, consumed, slices, lagging)
 
     def _count_patience(self, clock: float, uptime_s: float) -> None:
         """It is given as the shard resumes, spent while it waits, and ends once on time."""
