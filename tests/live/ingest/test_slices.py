@@ -211,7 +211,7 @@ def test_a_reader_that_is_far_behind_a_dead_writer_catches_up():
         writer = world.spawn("a", ingest)
         await asyncio.sleep(30)
         writer.kill()
-        async with asyncio.timeout(slices.PATIENCE_S + 5):  # the log has 20 s of entries
+        async with asyncio.timeout(4):  # the log has 20 s of entries
             return await read_all(world)
 
     assert simulate(scenario, 0)["whole"] == ENTRIES

@@ -6,6 +6,7 @@ local and has few shards, or while its writer does not answer, and so adds nothi
 """
 
 import asyncio
+import math
 from collections import OrderedDict
 from collections.abc import AsyncGenerator
 from contextlib import AbstractAsyncContextManager, aclosing, suppress
@@ -159,7 +160,7 @@ async def follow_slices(
     """Like the log's `follow`, but an entry's data may decode only for this shard."""
     log, machine = await store.log(reception_log(ingest)), ""
     now = asyncio.get_running_loop().time
-    answered_at = now()
+    answered_at = -math.inf
 
     def reads_whole() -> bool:
         return store.has_every_log and shards <= _MOST_WHOLE_SHARDS
@@ -181,19 +182,20 @@ async def follow_slices(
 
     async def left_behind() -> _Answer | None:
         """The last few entries of a writer that has fallen silent. One whose answers are only slow
-        still has a pulse, however late that comes. None once patience has ended, with more left."""
+        still has a pulse, however late that comes. None if many are left, and no answer is due."""
         async with store.bus.subscribe(_pulse_of(ingest)) as pulses:
             with suppress(TimeoutError):
                 while True:
                     await asyncio.wait_for(anext(pulses), _SILENT_S)
+        if now() > answered_at + PATIENCE_S and await log.last_hint() > first + 2 * _MOST_LEFT:
+            return None
         async with aclosing(log.follow(first)) as entries:
             left = [(await anext(entries)).data]
             with suppress(TimeoutError):
                 async with asyncio.timeout(_PULSE_S):
                     while len(left) < _MOST_LEFT:
                         left.append((await anext(entries)).data)
-        gives_up = len(left) == _MOST_LEFT and now() > answered_at + PATIENCE_S
-        return None if gives_up else _Answer(machine, left)
+        return _Answer(machine, left)
 
     async def fetch() -> _Answer | None:
         """A probe's answer queues behind the slices. If it comes alone, they were lost."""
