@@ -41,6 +41,7 @@ from tests.storage.log.virtual import Process
 from tests.support.cluster import uuid_of
 
 RECEIVERS = 6
+ENTRY_S = 0.2, 0.2, 0.4, 0.6  # by seed. Large clusters have the longer ones.
 NODE_FAULTS = "crash", "stop", "freeze", "disk"
 FAULTS = *NODE_FAULTS, "cut", "one way", "server", "no majority", "no server", "slow"
 _WAKING_S = 3.2  # a node that was frozen asks who may feed, and for its receipts, before it reads
@@ -298,6 +299,14 @@ class Cluster:
         for key in keys_of(receptions):
             self.kept.setdefault(key, now())
 
+    def seconds_in_memory(self):
+        """Returns how long each write took to reach a disk or a log, where a node was able."""
+        waits = {}
+        for key, writes in self.writes.items():
+            if times := [time for life, time in writes if not life.may_keep_in_memory(time)]:
+                waits[key] = self.kept.get(key, math.inf) - min(times)
+        return waits
+
     def breaches(self):
         """Returns how the run broke each promise, if it did."""
         found, receptions = defaultdict(list), self.receptions()
@@ -305,10 +314,8 @@ class Cluster:
         for key, writes in self.writes.items():
             if not recorded[key] and not all(life.may_lose(time) for life, time in writes):
                 found["lost"].append((key, writes[0][1] - START))
-            due = min((t + 1 for life, t in writes if not life.may_keep_in_memory(t)), default=None)
-            if due and self.kept.get(key, math.inf) > due:
-                late_s = self.kept.get(key, math.inf) - due
-                found["only in memory for over 1 s"].append((key, due - 1 - START, late_s))
+        waits = self.seconds_in_memory().items()
+        found["only in memory for over 1 s"] = [(key, s) for key, s in waits if s > 1]
         by_connection = Counter(zip(keys_of(receptions), receptions["connection"], strict=True))
         found["twice"] += [key for key, times in recorded.items() if times > len(self.writes[key])]
         found["twice"] += [key for key, times in by_connection.items() if times > 1]
@@ -333,6 +340,10 @@ def _listen(_ports, _port):
     life.listener.bind("")
     life.listener.listen(100)
     return life.listener
+
+
+def _ignore_new_connections(_listener):
+    _LIFE.get().listener = None
 
 
 def _new_task(loop, job, **named):
@@ -374,6 +385,8 @@ def simulate(scenario, seed, folder):
         mock.patch.object(Holding, "hold", held),
         mock.patch.object(Writer, "append", appended),
         mock.patch.object(ports.Ports, "_listen", _listen),
+        mock.patch.object(Layout, "tick_s", ENTRY_S[seed % len(ENTRY_S)]),
+        mock.patch.object(acceptor, "ignore_new_connections", _ignore_new_connections),
         mock.patch.object(acceptor, "_has_half_open", lambda *_: False),
         mock.patch("secrets.randbits", lambda _: 16 * next(numbers)),
         mock.patch("os.fsync", lambda _: None),

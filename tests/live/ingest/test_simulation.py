@@ -26,6 +26,13 @@ def test_every_reception_is_recorded_once_and_none_is_only_in_memory_for_a_secon
     assert len(cluster.receptions()) > 200
 
 
+def test_a_copy_that_waits_for_a_crashed_nodes_receipt_leaves_the_disk_time(tmp_path):
+    """It had also rested in its socket, and then its own log stalled."""
+    cluster = simulate(torment, 246, tmp_path)
+
+    assert 0.8 < max(cluster.seconds_in_memory().values()) < 0.91
+
+
 def test_with_no_fault_most_second_copies_are_dropped(tmp_path):
     cluster = simulate(calm, 1, tmp_path)
 

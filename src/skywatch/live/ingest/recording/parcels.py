@@ -38,7 +38,8 @@ SIFTED_RECEPTIONS: Final = 400_000
 """More of a backlog, after each entry. It takes about a tenth of a second."""
 HOLD_AFTER_S: Final = 0.3
 URGENT_S: Final = 0.5
-"""What has waited longer for a receipt is held at once, since a crash may cost only a second."""
+"""A copy that waited for a receipt is held this long after it was read, even between ticks. It may
+have been in its socket for two ticks, and a crash may cost only a second."""
 KEPT_IN_MEMORY: Final = 1_000_000
 """Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
 PARTING_BYTES: Final = 8 << 20
@@ -54,6 +55,7 @@ HELD_BYTES: Final = 26
 """For each reception, with its spare."""
 
 _PROMPT_TICKS = 2
+_HALF_TICK_S = 0.1
 _EXCESS_SAVES = 0.95
 _PARCELS_PER_S = 1_000_000  # far more than any node numbers
 
@@ -191,7 +193,7 @@ class Parcels:
         self.through, self._more_to_come = max(through, self.through), more_to_come
         for part, backlog in _parcels_of(batch):
             parcel = self._waiting[self._next] = Parcel.of(self.through, part, backlog=backlog)
-            parcel.urgent, parcel.tick = self.deduplicator.waited_s > URGENT_S, self._ticks
+            parcel.tick = self._ticks
             self._next += 1
         self._ticks += 1
         if self._is_stuck or not self.every_s or self._period_of(through) > self._period_of(before):
@@ -292,6 +294,16 @@ class Parcels:
             for number, parcel in self._waiting.items()
             if not parcel.held and (parcel.backlog or parcel.urgent or parcel.time < since)
         ]
+
+    @property
+    def urgent_in_s(self) -> float | None:
+        """When to call `note_urgent` for the last tick's parcels, if any copy waited."""
+        waited_s = self.deduplicator.waited_s
+        return max(URGENT_S - waited_s, 0.0) if waited_s > _HALF_TICK_S else None
+
+    def note_urgent(self, numbers: range) -> None:
+        for number in self._waiting.keys() & numbers:
+            self._waiting[number].urgent = True
 
     def note_held(self, number: int) -> None:
         self._on_disk.append(number)

@@ -40,7 +40,7 @@ class Recorder(Parcels):
         """
         super().__init__(every_s)
         self._outlet, self._holding = outlet, holding
-        self._entry_due, self._added = asyncio.Event(), asyncio.Event()
+        self._entry_due, self._may_hold = asyncio.Event(), asyncio.Event()
         if last:
             unused = max([next_parcel(last) - 1, *holding.numbers()]) + 1
             holding.convert_first_format(last.through, unused)
@@ -55,13 +55,19 @@ class Recorder(Parcels):
         numbers = super().add(batch, through, more_to_come)
         if self.is_entry_due:
             self._entry_due.set()
-        self._added.set()
+        if (delay_s := self.urgent_in_s) is not None:
+            asyncio.get_running_loop().call_later(delay_s, self.note_urgent, numbers)
+        self._may_hold.set()
         return numbers
+
+    def note_urgent(self, numbers: range) -> None:
+        super().note_urgent(numbers)
+        self._may_hold.set()
 
     def hold_all(self) -> None:
         """From now on, without giving the log a moment to take it."""
         self.holds_all = True
-        self._added.set()
+        self._may_hold.set()
 
     async def commit_each_tick(self) -> None:
         while await self._entry_due.wait():
@@ -80,8 +86,8 @@ class Recorder(Parcels):
 
     async def hold_while_slow(self) -> None:
         reserved = False
-        while await self._added.wait():
-            self._added.clear()
+        while await self._may_hold.wait():
+            self._may_hold.clear()
             try:
                 reserved &= not await self._hold()
                 self.disk_refuses = False
