@@ -1,6 +1,9 @@
 # With uneven feeders, a few receptions went unrecorded as data centres failed
 
-**Open.** Every loss that has been traced was inside the feeder, or in a crashed node's last second. The first records are gone. Of [eight clusters at peak](../failing-over-far-apart.md#the-second-eighteen), five ran with `--uneven`. The other three lost nothing that was written, but one had a case of the second row.
+**Limit.** A plain Beast feeder drops what its full socket refuses, and no server can know of it or ask for it again. [Two tests of two worlds](#why-it-is-a-limit) show that.
+Every loss that has been traced was inside the feeder, or in a crashed node's last second. The first records are gone, so those rows were explained, and not traced.
+
+Of [eight clusters at peak](../failing-over-far-apart.md#the-second-eighteen), five ran with `--uneven`. The other three lost nothing that was written, but one had a case of the second row.
 
 | what | when |
 | --- | --- |
@@ -50,6 +53,34 @@ and all of that would be lost if it were killed, where now they lose a few secon
 With two like connections, three such faults on seed 4101 left none of 2,558,308 unrecorded.
 The uneven run also showed how frames can go to neither connection with no fault of the cluster: the rig's own feeder had no processor for 4 s, and then wrote 6 s of frames in one. A burst like that can fill both sockets.
 
-Tests: `test_all_that_a_feeders_full_socket_took_is_recorded` in tests/live/ingest/test_farewells.py. The two-connection schedule of tests/faults/test_schedules.py has uneven feeders, but its world is small.
+A second run, on seed 4105, added `dc1-is-cut-off`, and had the bound on the excuse that is described below. "Recorded once" held. Four promises of speed did not, with three machines on three cores.
 
-An independent review of the tests showed that this is not a proven limit, so its expected failure in tests/live/ingest/test_farewells.py stays. No test stages two worlds, and the size of the server's receive buffer is ours to choose. It also notes that the rig's excuse for a socket that fills after a repair has no bound in time.
+| of 2,773,996 receptions, those not recorded | |
+| --- | --- |
+| dropped by the feeder | 113 |
+| in the feeder's kernel when the connection ended, and never acknowledged | 11,027 |
+| acknowledged by a node in the second before it crashed | 156 |
+| acknowledged by a node at any other time | 0 |
+
+## Why it is a limit
+
+An independent review objected that no test staged two worlds, and that the size of the receive buffer is ours to choose. There are now two such tests, with real sockets.
+
+**A busy sky or an empty one.** A node is frozen for 120 s. In one world its feeder hears 350 positions a second, and drops what its socket refuses. In the other, the radio hears only what that socket took.
+The node reads the same bytes. In both it records all of them, and no uptime covers the freeze, so the silence is evidence of nothing.
+
+**A node that wakes or one that is killed.** The buffer's size must be chosen before the freeze, and until the freeze ends the two worlds are the same. These are the seconds lost of a feeder of 8 kB/s, in a freeze of 120 s.
+The bytes that the sockets took were measured. The 5 s are readsb's wait before it hangs up and feeds another node.
+
+| receive buffer | the node wakes | it is killed |
+| --- | --- | --- |
+| **Linux's usual** | 5 | 23 |
+| a hub's, of about 3 MB | 0 | 120 |
+
+No size loses nothing in both. The large buffer's loss is also the worse kind, since the cluster had acknowledged it. And any buffer is full after a longer freeze, when the same 5 s are lost.
+So the node keeps the usual one. The expected failure, which asked for the large buffer, demanded the answer that is worse in the second world, and has gone. A second connection, or `skywatch feed`, loses nothing in either.
+
+**The rig's excuse.** A socket that filled after a repair was excused however late, if the write that blocked it was made during the fault. It is now excused for 20 s after the repair, from when every promise holds again.
+A kernel resends at doubling intervals, so after a cut of about a minute a socket can fill later than that. The check would then fail, and rightly show that cost.
+
+Tests: tests/live/ingest/test_full_feeders.py, `test_all_that_a_feeders_full_socket_took_is_recorded` in test_farewells.py, and tests/faults/test_tracing.py.

@@ -1,0 +1,32 @@
+# An ingest node that restarted with no majority took no feeders
+
+Cured, if the machine has cluster time. Found by an independent test under pressure. With all three ingest nodes restarted in one outage, no feeder could connect for the last 55 s of the run. A plain feeder drops what it hears meanwhile.
+
+**Cause.** A node took its log over before it opened its ports, and that needs a majority. It wanted the last entry for the next id, and for the next number of a parcel, which is a batch that waits on its disk.
+With no storage server in reach, it did not get as far as that, since it had no registry.
+
+**Cure.** It waits 2 s for each, and then goes on without it, as a node whose log is slow.
+
+| it lacks | so it |
+| --- | --- |
+| the next id | needs none, since ids are given at the commit. |
+| the next parcel's number | leaps to the cluster's time in microseconds. The log names the next number and those still waiting, so a gap means nothing, also to the last release. |
+| which held parcels are recorded | keeps all, and drops those that the log shows once it has that. |
+| the registry | uses a copy on its own disk, with no sites or secrets. It has one change for each entry, so the real registry is followed from where the copy ends. |
+| news of enrolments | keeps unknown UUIDs' connections and bytes, as in any outage. |
+| news of revocations | asks before it commits, and flags what it read after one. It now also keeps the earlier run's map of hubs, for a revocation that it learns of after its start. |
+
+| option | why not |
+| --- | --- |
+| Number on from the highest parcel on the disk | The disk is usually empty, and may be an old copy. After a second restart, the log would seem to have those parcels already. |
+| A folder of its own for such parcels, renumbered later | A crash in the middle of renumbering would double or lose some. |
+| Treat every feeder as unknown, with no registry | That keeps unparsed bytes, at most 64 MB, which is seconds at peak. |
+
+The leap needs a clock that is later than at the last such start. If it is not, the run still records its own parcels, and only a second restart in the same outage could lose them.
+
+**What is left.** A node takes no feeders while its machine has no cluster time. That needs a restart of the machine or its supervisor, with no majority, and with no other machine in reach that has the time.
+A machine that reaches neither other would refuse feeders anyway, as one that is cut off. So this matters after all machines restart and storage then stays down, or the clocks disagree.
+We did not fall back on the wall clock. One that is a day fast would put that day in the log, and cluster time could never go back. Receptions could be held under a provisional time, and dated later. That needs each boot's offset on the disk, and was not built.
+A node with no sound copy of the registry, as on its first start, waits for any one storage server.
+
+Tests: tests/live/ingest/test_restarts.py, and the last of test_stopping.py, on real processes.
