@@ -29,9 +29,9 @@ FEWEST_TICKS: Final = 25
 """Running this many again costs about as much as saving a checkpoint and loading it."""
 _ANSWER_S: Final = 3.0
 _SAVING_S: Final = 30.0
-_LOCAL_FILE: Final = "checkpoint"
+LOCAL_FILE: Final = "checkpoint"
 _LOCAL_FORMAT: Final = b"local-checkpoint/2\n"
-_LOCAL_HEADER: Final = struct.Struct(f"<{len(_LOCAL_FORMAT)}sQI")  # then its tick, and its CRC-32
+LOCAL_HEADER: Final = struct.Struct(f"<{len(_LOCAL_FORMAT)}sQI")  # then its tick, and its CRC-32
 
 
 async def save(store: Store, shard: Shard, checkpoint: Checkpoint, *, fresh: bool) -> Bookmark:
@@ -52,22 +52,26 @@ async def load_local(folder: Path, log: Log, after: Bookmark, last: int) -> Chec
 
 
 def _read_local(folder: Path, after: int, last: int) -> Checkpoint | None:
-    with (folder / _LOCAL_FILE).open("rb") as file:
-        form, tick, checksum = _LOCAL_HEADER.unpack(file.read(_LOCAL_HEADER.size))
+    with (folder / LOCAL_FILE).open("rb") as file:
+        form, tick, checksum = LOCAL_HEADER.unpack(file.read(LOCAL_HEADER.size))
         if form != _LOCAL_FORMAT or not after < tick <= last:
             return None
         entry = file.read()
     return decode_checkpoint(entry) if zlib.crc32(entry) == checksum else None
 
 
-def _write_local(folder: Path, checkpoint: Checkpoint) -> None:
-    entry, draft = encode_checkpoint(checkpoint), folder / f"{_LOCAL_FILE}.new"
+def write_local(folder: Path, *pieces: bytes) -> None:
+    draft = folder / f"{LOCAL_FILE}.new"
     with suppress(OSError):  # a full disk
         with draft.open("wb") as file:
-            file.write(_LOCAL_HEADER.pack(_LOCAL_FORMAT, checkpoint.tick, zlib.crc32(entry)))
-            file.write(entry)
+            file.writelines(pieces)
         sync(draft)
-        draft.replace(folder / _LOCAL_FILE)
+        draft.replace(folder / LOCAL_FILE)
+
+
+def _save_local(folder: Path, checkpoint: Checkpoint) -> None:
+    entry = encode_checkpoint(checkpoint)
+    write_local(folder, LOCAL_HEADER.pack(_LOCAL_FORMAT, checkpoint.tick, zlib.crc32(entry)), entry)
 
 
 async def ask_for_checkpoint(bus: Bus, shard: Shard, tick: int) -> Bookmark | None:
@@ -137,7 +141,7 @@ class Checkpointer:
     async def _listen(self) -> None:
         async with self._store.bus.subscribe(_subject(self._shard)) as requests:
             async for request in requests:
-                self._request = request  # there is one standby, so it replaces any earlier one
+                self._request = request  # another standby that has asked will do without
                 self._wanted = msgspec.msgpack.decode(request.data, type=int)
 
     async def _save_each(self) -> None:
@@ -146,7 +150,7 @@ class Checkpointer:
             if replicate:
                 self._state.bookmark = await save(self._store, self._shard, checkpoint, fresh=False)
             else:
-                await asyncio.to_thread(_write_local, self._folder, checkpoint)
+                await asyncio.to_thread(_save_local, self._folder, checkpoint)
             del checkpoint  # it is large, and the next is a while off
             self._saving = False
 

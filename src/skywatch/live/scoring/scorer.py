@@ -26,7 +26,7 @@ from skywatch.history.models import changes
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.routing import Routing
 from skywatch.live.ingest.for_scorers.headroom import Headway
-from skywatch.live.scoring import checkpoints, desk, handover, recovery, succession
+from skywatch.live.scoring import checkpoints, desk, handover, recovery, reserve, succession
 from skywatch.live.scoring.inputs import Inputs
 from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.salvage import Salvage
@@ -182,6 +182,7 @@ class Scorer:
             tasks.create_task(publisher.run())
             tasks.create_task(state.models.keep_current(lambda: judging))
             tasks.create_task(inputs.hear_watermarks())
+            tasks.create_task(reserve.serve_copies(node, self._shard))
             saving = tasks.create_task(checkpointer.run())
             while True:
                 if node.newest_layout is not layout:

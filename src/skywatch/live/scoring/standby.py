@@ -2,7 +2,7 @@
 
 One that cannot get the committed result has diverged, and starts again from a later checkpoint.
 During an upgrade the writer may have another engine. The standby then keeps a salvage current.
-A shard's third scorer is in reserve: it holds nothing until one of the other two has failed.
+A shard's third scorer is in reserve: it runs nothing until one of the other two has failed.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ from skywatch.live.scoring.checkpoints import FEWEST_TICKS, ask_for_checkpoint, 
 from skywatch.live.scoring.effort import Effort
 from skywatch.live.scoring.handover import warn_writer
 from skywatch.live.scoring.pacer import BEHIND_S
+from skywatch.live.scoring.reserve import keep_a_copy
 from skywatch.live.scoring.salvage import Salvage
 from skywatch.live.scoring.state import Diverged, ShardState
 from skywatch.storage.log import Duty, Log, Trimmed
@@ -102,14 +103,10 @@ class Standby:
     async def follow(self) -> None:
         """Runs until it is cancelled."""
         while True:
-            if self.duty.is_in_reserve:
-                self.hold(None)
-                self._node.facts["in_reserve"] = "yes"
-                try:
-                    await self.duty.until_needed()
-                finally:
-                    del self._node.facts["in_reserve"]
             try:
+                if self.duty.is_in_reserve:
+                    await self._wait_in_reserve()
+                    await self._load(asking=False)  # it has a recent one, and the writer is busy
                 if self.diverged and (await self._newest()).engine != ENGINE_VERSION:
                     await self._keep_salvage()
                 else:
@@ -126,6 +123,18 @@ class Standby:
                 self.diverged = error.with_traceback(None)
                 while await self._needs_checkpoint(since):
                     await asyncio.sleep(_RETRY_S)
+
+    async def _wait_in_reserve(self) -> None:
+        node = self._node
+        self.hold(None)
+        node.facts["in_reserve"] = "yes"
+        async with asyncio.TaskGroup() as tasks:
+            copying = tasks.create_task(keep_a_copy(node.store.bus, self._shard, node.data_dir))
+            try:
+                await self.duty.until_needed()
+            finally:
+                copying.cancel()
+                del node.facts["in_reserve"]
 
     async def _needs_checkpoint(self, since: int) -> bool:
         is_ours = (await self._newest()).engine == ENGINE_VERSION
