@@ -13,6 +13,7 @@ With no storage server in reach, it did not get as far as that, since it had no 
 | the next parcel's number | leaps to the cluster's time in microseconds. The log names the next number and those still waiting, so a gap means nothing, also to the last release. |
 | which held parcels are recorded | keeps all, and drops those that the log shows once it has that. |
 | the registry | uses a copy on its own disk, with no sites or secrets. It has one change for each entry, so the real registry is followed from where the copy ends. |
+| news of its own machine | asks a majority before it takes the log over, which may have gone to a stand-in or an heir. |
 | news of enrolments | keeps unknown UUIDs' connections and bytes, as in any outage. |
 | news of revocations | asks before it commits, and flags what it read after one. It now also keeps the earlier run's map of hubs, for a revocation that it learns of after its start. |
 

@@ -4,9 +4,13 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from skywatch.cluster import edits
-from skywatch.core.intake.records import EXCESS
+from skywatch.cluster.config import Lost
+from skywatch.cluster.registry import Change
+from skywatch.core.intake.records import EXCESS, empty_batch
+from skywatch.formats.receptions import Header, encode_entry
 from skywatch.live.ingest.recording import parcels
 from tests.live.ingest.simulation import keys_of, simulate
 from tests.live.ingest.virtual_time import now
@@ -121,3 +125,23 @@ def test_a_run_records_its_own_parcels_even_if_it_numbered_them_too_low(tmp_path
 
     monkeypatch.setattr(parcels, "_PARCELS_PER_S", 0)
     assert recorded(simulate(scenario, 1, tmp_path), 0) == [*range(15)]
+
+
+@pytest.mark.parametrize("fate", ["healed", "removed"])
+def test_it_deposes_nobody_who_was_given_its_log_meanwhile(fate, tmp_path):
+    async def scenario(cluster):
+        await cluster.begin()
+        layout, spec = cluster.config.layout, cluster.specs[0]
+        cluster.world.isolate("a")
+        await restart(cluster)
+        lost = {"a": Lost(layout.machine("a"), [spec])} if fate == "healed" else {}
+        nodes = [replace(spec, machine="b"), *cluster.specs[1:]]
+        await cluster.edit(
+            lambda _: Change(layout=replace(layout, version=2, nodes=nodes, lost=lost))
+        )
+        heir = await (await cluster.world.store("b").log("receptions-0")).take_over()
+        cluster.world.cuts.clear()
+        await asyncio.sleep(20)
+        await heir.append(encode_entry(Header(0.0, now(), 0, 0), empty_batch(), 1))
+
+    assert len(simulate(scenario, 1, tmp_path).entries(0)) == 1

@@ -223,6 +223,9 @@ class _Ingest:
         """Until it is lent. It waits for as long as it takes to get it."""
         node = self._node
         if not self._taken:
+            await self._lease.renew()  # its log may have gone to another machine meanwhile
+            while self._machine_of(node.spec.index) != node.machine:
+                await self._tick()
             self._taken = await _take_over(node)
             self._recorder.resume(self._taken.last)
         last = self._taken.writer.last
