@@ -22,7 +22,7 @@ atexit.register(gc.freeze)
 
 _SECTIONS = {
     "To try it": "demo simulate",
-    "For operators": "watch asterix",
+    "For operators": "watch asterix sbs",
     "For volunteers": "feed",
     "For analysts": "import score export replay",
     "For administrators, to run a cluster": (

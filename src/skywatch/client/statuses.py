@@ -10,6 +10,7 @@ from skywatch.client.events import Event
 LATE_S = 2.0
 """A status that took this much longer than the quickest no longer shows that all is on time."""
 _DRIFT = 0.002  # of the cluster's clock from ours, at most
+_STATUS_DRIFT_S = 1e-4  # of two clocks between statuses, at most
 _FIRST_PATIENCE, _RECOVERED_STATUSES = 2, 40
 
 
@@ -28,6 +29,23 @@ class Dating:
             return event
         late = {"delayed": True, "lag_s": round(max(status["lag_s"], age_s), 3)}
         return event._replace(raw=msgspec.json.encode(status | late))
+
+
+class ClusterClock:
+    """The cluster's time by a verdict stream, since this machine's clock may be wrong."""
+
+    def __init__(self) -> None:
+        self._ahead_s = -math.inf  # the cluster's clock minus ours; a delayed status understates it
+
+    def take(self, event: Event, uptime: float) -> None:
+        if event.kind == "status":
+            self._ahead_s = max(self._ahead_s - _STATUS_DRIFT_S, event.data["time"] - uptime)
+        elif event.kind == "disconnected":
+            self._ahead_s = -math.inf  # that gateway's clock may have been ahead
+
+    def time(self, uptime: float) -> float:
+        """Returns minus infinity until a connection's first status."""
+        return uptime + self._ahead_s
 
 
 class Stalls:
