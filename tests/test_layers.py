@@ -13,7 +13,7 @@ LAYERS = {
     "skywatch": "cli testbed client offline live history formats cluster storage core base",
     "skywatch.core": "coverage second_look learning engine intake model",
     "skywatch.core.engine": "tracking judging sequencing",
-    "skywatch.live": "gateway learning scoring delivery ingest",
+    "skywatch.live": "gateway learning scoring delivery airspace ingest",
     "skywatch.history": "backups replay archive models",
 }
 

@@ -53,7 +53,9 @@ def within_radius(points, shown):
     tracks = defaultdict(list)
     for point in points:
         if point["ground_speed_kt"] is not None:
-            tracks[point["aircraft"]].append([point[k] for k in ("time", "lat", "lon", "radius_km")])
+            tracks[point["aircraft"]].append(
+                [point[k] for k in ("time", "lat", "lon", "radius_km")]
+            )
     for aircraft, track in tracks.items():
         times, *columns = np.transpose(track)
         for time, *place in shown[aircraft]:
@@ -97,5 +99,4 @@ def test_readsb_shows_the_tracks_through_a_gateways_death_and_nobody_is_framed(t
     assert {each["aircraft"] for each in run.alerts} <= spoofed
     for victims in spoofed, jammed:
         own = [is_within for aircraft, is_within in checked if aircraft in victims]
-        print(len(own), np.mean(own))
         assert len(own) >= 50 and np.mean(own) >= 0.95

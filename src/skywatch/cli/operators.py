@@ -8,7 +8,7 @@ from skywatch.cli._paths import EXISTING_FILE
 from skywatch.cluster import edits
 from skywatch.cluster.access import commit, current_registry, withdraw
 from skywatch.cluster.config import Config
-from skywatch.cluster.registry import Webhook
+from skywatch.cluster.registry import Fleet, Webhook
 from skywatch.live.delivery.operators import read_operators
 
 
@@ -31,14 +31,28 @@ def add(file: Path, config: Config) -> None:
 def list_(config: Config) -> None:
     """Show the operators in force."""
     rows = (
-        (each.id, f"{each.coarsest_clean_km:g} km", "\n".join(map(_shown, each.webhooks)))
+        (
+            *(each.id, f"{each.coarsest_clean_km:g} km"),
+            *("\n".join(map(_shown, each.webhooks)), _fleet_in_words(each.fleet())),
+        )
         for each in current_registry(config).operators.values()
     )
-    print_table(("id", "coarsest clean", "webhooks"), rows)
+    print_table(("id", "coarsest clean", "webhooks", "fleet"), rows)
+
+
+def _fleet_in_words(fleet: Fleet | None) -> str:
+    if not fleet:
+        return ""
+    return f"{len(fleet.addresses)} addresses, {len(fleet.callsigns)} callsign prefixes"
 
 
 def _shown(hook: Webhook) -> str:
     notes = {
+        f"for {hook.format}": hook.format != "standard",
+        "no incidents": not hook.filters.incidents,
+        "no updates": not hook.filters.updates,
+        "confirmed only": not hook.filters.unconfirmed,
+        f"from {hook.filters.min_offset_km:g} km out": hook.filters.min_offset_km,
         "with area events": hook.area_events,
         "with coverage": hook.coverage,
         "answered 410; add it again": hook.gone,

@@ -1,5 +1,7 @@
 import asyncio
+import math
 import time
+from typing import Any, get_args
 
 import click
 
@@ -7,7 +9,7 @@ from skywatch.cli._cluster import config_option
 from skywatch.cluster import edits, logs
 from skywatch.cluster.access import commit, connect, majority_answers, withdraw
 from skywatch.cluster.config import Config
-from skywatch.cluster.registry import Change
+from skywatch.cluster.registry import Change, WebhookFormat
 
 
 @click.group()
@@ -29,17 +31,35 @@ def command() -> None:
     default=None,
     help="Likewise for the parts of the region that go blind.",
 )
+@click.option("--incidents/--no-incidents", default=None, help="Likewise for alerts.")
+@click.option("--updates/--no-updates", default=None, help="Likewise for `updated` alerts.")
+@click.option(
+    "--unconfirmed/--no-unconfirmed",
+    default=None,
+    help="Likewise for the alerts of an incident that is not confirmed yet.",
+)
+@click.option(
+    "--min-offset-km",
+    type=click.FloatRange(0, 20_000),
+    help="Leave out an incident's alerts while it is known only to be out by less.",
+)
+@click.option(
+    "--format",
+    type=click.Choice(get_args(WebhookFormat)),
+    help="`standard`, the default, posts each message. The others post one page for each area "
+    "event, gap or lone incident, and one when it is over.",
+)
 @config_option
-def add(
-    operator: str, url: str, area_events: bool | None, coverage: bool | None, config: Config
-) -> None:
+def add(operator: str, url: str, config: Config, **settings: Any) -> None:
     """Add an address, or give it a new secret. Prints the secret that signs its requests.
 
     Any secret that it had signs them too for a day.
     """
+    if math.isnan(settings["min_offset_km"] or 0):
+        raise click.BadParameter("it must be a number", param_hint="--min-offset-km")
     secret, step = edits.new_webhook_secret(), asyncio.run(_last_step(config))
-    also = area_events, coverage, time.time()
-    commit(config, lambda now: edits.add_webhook(now, operator, url, secret, step, *also))
+    settings["now"] = time.time()
+    commit(config, lambda now: edits.add_webhook(now, operator, url, secret, step, **settings))
     click.echo(secret)
 
 

@@ -168,6 +168,18 @@ class Client:
                 return [*found.values()]
             wanted["since"] = page["next"]
 
+    async def route(self, waypoints: Sequence[dict[str, Any]]) -> dict[str, Any]:
+        """Returns each leg's state. A waypoint has `lat`, `lon` and `fl`, or an `aerodrome`."""
+        checked: dict[str, Any] = await self.request("POST", "/v1/route", {"waypoints": waypoints})
+        return checked
+
+    async def statistics(self, **wanted: Unpack[queries.Period]) -> dict[str, Any]:
+        """Returns totals by FIR, level, effect and airline: by default, for the last 31 days."""
+        found: dict[str, Any] = await self.request(
+            "GET", f"/v1/statistics?{queries.query_of(wanted)}"
+        )
+        return found
+
     async def audit(self) -> AsyncGenerator[dict[str, Any], None]:
         """The marks and acks of the operator's tokens so far, oldest first."""
         page = {"after": 0, "more": True}

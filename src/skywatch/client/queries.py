@@ -5,9 +5,12 @@ from typing import TypedDict
 from urllib.parse import urlencode
 
 
-class _Flights(TypedDict, total=False):
+class Period(TypedDict, total=False):
     since: float  # Unix seconds
     until: float
+
+
+class _Flights(Period, total=False):
     aircraft: str | Collection[str]
 
 

@@ -10,11 +10,14 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from skywatch.base import edition
 from skywatch.base.errors import InputError
 from skywatch.cluster.config import Layout
 from skywatch.cluster.registry import (
     TOKEN_ROLES,
+    Airspace,
     Change,
+    Filters,
     Hub,
     Operator,
     Owner,
@@ -24,12 +27,14 @@ from skywatch.cluster.registry import (
     Token,
     TokenRole,
     Webhook,
+    WebhookFormat,
     source_digest,
     token_digest,
     uuid_digest,
 )
 
 LONGEST_NAME = 64
+MOST_AIRSPACE_BYTES = 8 << 20  # about 500,000 vertices, which every process holds
 FORMER_SECRET_S = 86_400.0
 MOST_FORMER_SECRETS = 20  # each adds 48 bytes to a header
 
@@ -161,6 +166,8 @@ def put_operators(registry: Registry, operators: Iterable[Operator]) -> Change:
     """An operator keeps its webhooks when its region changes."""
     known, operators = registry.operators, [*operators]
     for each in operators:
+        if each.fleet():
+            _require_edition(3, "a fleet")
         if (old := registry.all_operators.get(each.id, each)).revoked and old.region != each.region:
             raise InputError(
                 f"{each.id!r} is a revoked operator's id, which keeps its alerts and notes. Give "
@@ -178,6 +185,29 @@ def revoke_operators(registry: Registry, ids: Collection[str]) -> Change:
         operators=[replace(registry.all_operators[id], revoked=True, webhooks=()) for id in ids],
         tokens=[replace(token, revoked=True) for token in tokens if token.operator in ids],
     )
+
+
+def put_airspace(registry: Registry, parts: Iterable[Airspace]) -> Change:
+    """Each replaces what had its key."""
+    _require_edition(3, "airspace")
+    new: dict[str, list[Airspace]] = {}
+    for part in parts:
+        new.setdefault(part.key, []).append(part)
+    _require("operator", {each[0].operator for each in new.values()} - {None}, registry.operators)
+    size = sum(len(part.shape) for each in (registry.airspace | new).values() for part in each)
+    if size > MOST_AIRSPACE_BYTES:
+        raise InputError(
+            f"all the airspace would have about {size // 16:,} vertices; "
+            f"simplify it to {MOST_AIRSPACE_BYTES // 16:,}, or remove some"
+        )
+    return Change(airspace={key: it for key, it in new.items() if it != registry.airspace.get(key)})
+
+
+def remove_airspace(registry: Registry, ids: Collection[str], operator: str | None) -> Change:
+    """Of that operator's own, or else of what all are shown."""
+    own = {key: it[0].id for key, it in registry.airspace.items() if it[0].operator == operator}
+    _require("airspace", ids, {*own.values()})
+    return Change(airspace={key: [] for key, id in own.items() if id in ids})
 
 
 def operator_named(registry: Registry, name: str) -> Operator:
@@ -233,6 +263,8 @@ def add_webhook(
     area_events: bool | None = None,
     coverage: bool | None = None,
     now: float = 0.0,
+    format: WebhookFormat | None = None,
+    **filters: float | None,
 ) -> Change:
     """What is new starts after that step of the alert log. A known address keeps its place, and
     each setting that is None. A new one is posted all that is not turned off.
@@ -250,7 +282,15 @@ def add_webhook(
             )
         until = now + FORMER_SECRET_S
         hook = replace(hook, former_secret=hook.secret, former_until=until, older_secrets=older)
-    hook = replace(hook, secret=secret, gone=False)
+    wanted = replace(hook.filters, **{k: v for k, v in filters.items() if v is not None})
+    if wanted.incidents > hook.filters.incidents:
+        hook = replace(hook, since=step)
+    hook = replace(hook, secret=secret, gone=False, format=format or hook.format, filters=wanted)
+    if (hook.format, hook.filters) != ("standard", Filters()):
+        _require_edition(3, "a webhook's format or filter")
+    path = urllib.parse.urlsplit(url).path
+    if hook.format == "alertmanager" and not path.endswith("/api/v2/alerts"):
+        raise InputError("Alertmanager takes alerts at an address that ends in /api/v2/alerts")
     if area_events not in (None, hook.area_events):
         hook = replace(hook, area_events=area_events, area_events_since=step)
     if coverage not in (None, hook.coverage):
@@ -315,7 +355,14 @@ def configure(registry: Registry, **settings: float | None) -> Change:
     return Change(settings=replace(registry.settings, **settings))
 
 
-def _require(kind: str, wanted: Iterable[str], known: Collection[str]) -> None:
+def _require_edition(least: int, what: str) -> None:
+    if edition.in_force < least:
+        raise InputError(
+            f"the last release would ignore {what}, so first run `skywatch upgrade --finish`"
+        )
+
+
+def _require(kind: str, wanted: Iterable[str | None], known: Collection[str]) -> None:
     if unknown := [name for name in wanted if name not in known]:
         raise InputError(f"there is no {kind} with the id {unknown[0]!r}")
 

@@ -22,6 +22,8 @@ COARSEST_RESOLUTION_KM: Final = 100.0
 """An operator may ask for this much, since stored verdicts of engines 1 to 3 are that coarse."""
 
 TokenRole: TypeAlias = Literal["read", "mark", "deliver"]
+WebhookFormat: TypeAlias = Literal["standard", "alertmanager", "slack"]
+AirspaceKind: TypeAlias = Literal["fir", "sector", "route"]
 TOKEN_ROLES: Final[tuple[TokenRole, ...]] = get_args(TokenRole)
 
 
@@ -74,6 +76,15 @@ class FormerSecret(msgspec.Struct, frozen=True):
     until: float
 
 
+class Filters(msgspec.Struct, frozen=True):
+    """Which alerts a webhook is posted. They hold back no area event or gap."""
+
+    incidents: bool = True
+    updates: bool = True
+    unconfirmed: bool = True
+    min_offset_km: float = 0.0
+
+
 class Webhook(msgspec.Struct, frozen=True):
     url: str
     secret: str  # "whsec_" and base64, as Standard Webhooks writes it
@@ -88,6 +99,8 @@ class Webhook(msgspec.Struct, frozen=True):
     former_secret: str = ""  # signs too for a while, so that its handler can change over
     former_until: float = 0.0
     older_secrets: tuple[FormerSecret, ...] = ()  # those before that, which earlier releases ignore
+    format: WebhookFormat = "standard"
+    filters: Filters = Filters()
 
     def formers(self, now: float) -> tuple[FormerSecret, ...]:
         """Those that still sign, the newest first."""
@@ -100,7 +113,7 @@ class Webhook(msgspec.Struct, frozen=True):
 
 class Operator(msgspec.Struct, frozen=True):
     id: str
-    region: msgspec.Raw  # from `pack_region`
+    region: msgspec.Raw  # from `pack_region`; all that decides which aircraft it is sent
     resolution_km: float = COARSEST_RESOLUTION_KM  # a coarser `clean` is insufficient coverage
     webhooks: tuple[Webhook, ...] = ()
     revoked: bool = False
@@ -110,10 +123,41 @@ class Operator(msgspec.Struct, frozen=True):
         """The limit in force: its own, unless the engine's is finer."""
         return min(self.resolution_km, COARSEST_CLEAN_KM)
 
+    def fleet(self) -> "Fleet | None":
+        """Returns the only aircraft that it is sent in its region, or None if it is sent all."""
+        return msgspec.msgpack.decode(self.region, type=_WithFleet).fleet
 
-def pack_region(geometry: dict[str, Any]) -> msgspec.Raw:
+
+class Fleet(msgspec.Struct, frozen=True):
+    """The aircraft with one of these addresses, or a callsign that begins as one of these."""
+
+    addresses: tuple[int, ...] = ()
+    callsigns: tuple[str, ...] = ()
+
+
+class _WithFleet(msgspec.Struct):
+    fleet: Fleet | None = None
+
+
+def pack_region(geometry: dict[str, Any], fleet: Fleet | None = None) -> msgspec.Raw:
     """Every process holds every region. As Python lists they would take seven times the memory."""
-    return msgspec.Raw(msgspec.msgpack.encode(geometry))
+    return msgspec.Raw(msgspec.msgpack.encode(geometry | ({"fleet": fleet} if fleet else {})))
+
+
+class Airspace(msgspec.Struct, frozen=True):
+    """One with several floors or ceilings has several of these, under one `key`."""
+
+    kind: AirspaceKind
+    id: str
+    name: str | None
+    lower_fl: int
+    upper_fl: int | None  # None if it has no ceiling
+    operator: str | None  # who alone is shown it
+    shape: bytes  # WKB
+
+    @property
+    def key(self) -> str:
+        return f"{self.operator or ''}\0{self.kind}\0{self.id}"
 
 
 class Token(msgspec.Struct, frozen=True):
@@ -203,6 +247,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     earlier_regions: list[list[Operator]] = []  # how they changed before a restore, oldest first
     owners: dict[str, Owner] = {}  # by receiver's id
     invitations: list[Invitation] = []
+    airspace: dict[str, list[Airspace]] = {}  # by key; an empty list removes one
     author: Author | None = None  # for the audit log; earlier releases saved none
 
     @property
@@ -235,6 +280,7 @@ class Registry:
         self.tokens: dict[bytes, Token] = {}
         self.owners: dict[str, Owner] = {}  # by receiver's id
         self.invitations: dict[bytes, Invitation] = {}
+        self.airspace: dict[str, list[Airspace]] = {}  # by key; a change makes a new dict
         self.newest_rows: dict[str, int] = {}  # by receiver's id
         self.settings = Settings()
         self.retention_set = 0.0  # when an administrator last set or shortened it
@@ -317,6 +363,8 @@ class Registry:
         for receiver_id, owner in change.owners.items():
             self._set_owner(receiver_id, owner)
         self.invitations.update((each.digest, each) for each in change.invitations)
+        if change.airspace:
+            self.airspace = {key: it for key, it in (self.airspace | change.airspace).items() if it}
         days, self.settings = self.settings.retention_days, change.settings or self.settings
         is_shorter = (self.settings.retention_days or math.inf) < (days or math.inf)
         if change.author and not change.restored and is_shorter:

@@ -6,10 +6,14 @@ import msgspec
 import numpy as np
 import zstandard
 
+from skywatch.base import edition
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 
-_FORMAT: Final = "interference/1"
+BAND_FLOORS_FL: Final = 0, 100, 200, 300
+"""A flight counts in the band in which it entered the cell, or was first affected there."""
+COLUMNS: Final = 2 * (1 + len(BAND_FLOORS_FL))
+_FORMAT, _WITHOUT_BANDS = "interference/2", "interference/1"
 
 
 class Place(msgspec.Struct, frozen=True, array_like=True):
@@ -82,28 +86,32 @@ class Passes(NamedTuple):
 
     time: float
     cells: Array  # in rising order
-    counts: Array  # for each: all flights, and those that were jammed or spoofed there
+    counts: Array  # for each: all flights, and those affected there; then those two by band
 
 
 def encode_passes(passes: Passes) -> bytes:
     steps = passes._replace(cells=np.diff(passes.cells, prepend=0))
-    return pack(_FORMAT, (passes.time, zstandard.compress(pack(_FORMAT, steps))))
+    form, width = (_FORMAT, COLUMNS) if edition.in_force >= 3 else (_WITHOUT_BANDS, 2)
+    steps = steps._replace(counts=steps.counts[:, :width])
+    return pack(form, (passes.time, zstandard.compress(pack(form, steps))))
 
 
 def time_of_passes(data: bytes) -> float:
-    return unpack(_FORMAT, data, tuple[float, memoryview])[0]
+    return unpack(_FORMAT, data, tuple[float, memoryview], (_WITHOUT_BANDS,))[0]
 
 
 def decode_passes(data: bytes) -> Passes:
-    _, packed = unpack(_FORMAT, data, tuple[float, memoryview])
-    time, steps, counts = unpack(_FORMAT, zstandard.decompress(packed), Passes)
+    _, packed = unpack(_FORMAT, data, tuple[float, memoryview], (_WITHOUT_BANDS,))
+    time, steps, counts = unpack(_FORMAT, zstandard.decompress(packed), Passes, (_WITHOUT_BANDS,))
     return Passes(time, steps.cumsum(), counts)
 
 
 def total(time: float, parts: list[Passes]) -> Passes:
-    """A cell may come more than once in a part, and in any order."""
+    """A cell may come more than once in a part, and in any order. A part may lack the bands."""
     every = np.concatenate([np.zeros(0, np.int64), *(each.cells for each in parts)])
-    counts = np.concatenate([np.zeros((0, 2)), *(each.counts for each in parts)])
+    counts, end = np.zeros((len(every), COLUMNS), np.int32, "F"), 0
+    for each in parts:
+        counts[end : (end := end + len(each.cells)), : each.counts.shape[1]] = each.counts
     cells, rows = np.unique(every, return_inverse=True)
     sums = [np.bincount(rows, column, len(cells)) for column in counts.T]
     return Passes(time, cells, np.column_stack(sums).astype(np.int32))

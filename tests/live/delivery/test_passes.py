@@ -1,9 +1,11 @@
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
+from skywatch.base import edition
 from skywatch.cluster.logs import INTERFERENCE
-from skywatch.formats.reports import Place, decode_passes
+from skywatch.formats.reports import Place, decode_passes, encode_passes, total
 from skywatch.live.delivery.passes import PassCounter
 from tests.live.delivery.outcomes import BEGAN, WEST, outcome, with_fix, without_fix
 from tests.storage.log.fake import simulate
@@ -22,7 +24,7 @@ def test_a_flight_counts_once_in_a_cell_and_again_in_the_next_hour():
         saved = [decode_passes(entry.data) async for entry in entries]
         saving.cancel()
         assert [each.time for each in saved] == [BEGAN - 60, BEGAN - 30, BEGAN]
-        assert [each.counts.tolist() for each in saved] == [[[10, 0]], [[0, 3]], [[10, 0]]]
+        assert [each.counts[:, :2].tolist() for each in saved] == [[[10, 0]], [[0, 3]], [[10, 0]]]
 
     simulate(scenario, 1)
 
@@ -35,5 +37,18 @@ def test_a_new_dispatcher_counts_a_flight_again_only_in_its_next_cell():
             counter.take(replace(outcome(issued=now), fixed=fixed, no_fix=without_fix(1, 0, now)))
             counter.take_affected({0x100: Place(now, *at, 1, None)}, now)
         entries = [counter._full.get_nowait().counts for _ in range(counter._full.qsize())]
-        counted.append(sum(each.sum(axis=0) for each in entries).tolist())
+        counted.append(sum(each[:, :2].sum(axis=0) for each in entries).tolist())
     assert counted == [[11, 1], [11, 1]]
+
+
+@pytest.mark.parametrize(("in_force", "width"), [(3, 10), (2, 2)])
+def test_a_flight_counts_in_its_band_unless_its_level_is_unknown(monkeypatch, in_force, width):
+    monkeypatch.setattr(edition, "in_force", in_force)
+    counter, fixed = PassCounter(), with_fix(4)
+    fixed["lat"], fixed["lon"] = WEST
+    fixed["altitude_m"] = [0, -20, 3048, 12_000]
+    for now in range(BEGAN, BEGAN + 31, 5):
+        counter.take_affected({1: Place(now, *WEST, 1, 29_975)}, now)
+        counter.take(replace(outcome(issued=now), fixed=fixed))
+    saved = decode_passes(encode_passes(total(0, [counter._full.get_nowait()])))
+    assert saved.counts.tolist() == [[5, 1, 1, 0, 1, 0, 1, 1, 1, 0][:width]]

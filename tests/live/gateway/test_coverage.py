@@ -8,11 +8,11 @@ import h3
 import pytest
 import shapely
 
-from skywatch.base import hexagons
+from skywatch.base import hexagons, outlines
 from skywatch.client import Client
 from skywatch.cluster.logs import LISTENERS
 from skywatch.core.coverage import roll
-from skywatch.live.gateway import coverage, geojson
+from skywatch.live.gateway import coverage
 from skywatch.live.ingest.peers import reports as peers
 from skywatch.live.learning.surveyor import map_coverage, warm
 from tests.core.coverage.country import EVERYONE, Country, beyond
@@ -133,7 +133,7 @@ async def test_a_gap_is_told_once_through_a_change_of_dispatcher(rig, monkeypatc
 @pytest.mark.parametrize("place", [(50, 5), (60, 179.99), (60, -179.99), (-89.99, 30)])
 def test_a_cells_outline_is_sound_anywhere(place):
     cell = h3.str_to_int(h3.latlng_to_cell(*place, 4))
-    shape = shapely.geometry.shape(geojson.area(hexagons.corners(cell)))
+    shape = shapely.geometry.shape(outlines.area(hexagons.corners(cell)))
     assert shape.is_valid
     assert shapely.contains_xy(shape, *place[::-1])
     assert not shapely.contains_xy(shape, 0, 60)

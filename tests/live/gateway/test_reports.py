@@ -16,6 +16,7 @@ from skywatch.core.engine.outcome import TRACK_POINT
 from skywatch.formats.alerts import AreaEvent
 from skywatch.formats.reports import Account, Flight, Footprint, Passes, Place, encode_passes, total
 from skywatch.formats.spells import Spell
+from skywatch.live.airspace.chart import Chart
 from skywatch.live.delivery import area_events
 from skywatch.live.delivery.source import locate
 from skywatch.live.gateway.gateway import GATEWAY
@@ -170,7 +171,7 @@ def test_a_notam_rounds_outwards_and_a_return_flight_is_another(state, unheard, 
     starts = MIDNIGHT + 60, MIDNIGHT + 400, MIDNIGHT + 5000
     own = {"levels_ft": (8050, 35_025), "operators": frozenset({"west"})}
     spells = [Spell("00000a", "spoofed", start, start + 300, **own) for start in starts]
-    report = make_report(event, spells, Account("", [Flight("00000b", 0, 1)]), "west")
+    report = make_report(event, spells, Account("", [Flight("00000b", 0, 1)]), "west", Chart({}))
     assert [each["until"] - each["since"] for each in report["flights"]] == [640, 300]
     assert report["source"] is None
     _, qualifiers, times, *text = report["notam"].splitlines()
@@ -222,7 +223,7 @@ def test_a_report_tells_which_flights_go_on_and_at_what_levels_they_were_struck(
     for spell in spells:
         spell.was_at(Place(spell.since, 50, 8, 1, 30_000))
     spells[1].was_at(Place(480, 52, 8, 1, 2000))  # it has flown on, and is landing
-    report = make_report(event, spells, Account(""), "west")
+    report = make_report(event, spells, Account(""), "west", Chart({}))
     told = [(each["degraded"], each["ending"], each["lowest_ft"]) for each in report["flights"]]
     assert told == [(True, None, 2000), (False, "recovered", 30_000)]
     assert (report["area"]["radius_km"], report["lowest_ft"]) == (26, 30_000)

@@ -52,6 +52,9 @@ def _deeds(before: Registry, change: Change) -> Iterator[_Deed]:
         yield _Deed(action, [hub.id], f"{len(hub.receivers)} receivers")
     for operator in change.operators:
         yield from _of_operator(before.operators.get(operator.id), operator)
+    for action, is_set in ("airspace.set", True), ("airspace.removed", False):
+        if keys := [key for key, parts in change.airspace.items() if bool(parts) == is_set]:
+            yield _Deed(action, [key.rpartition("\0")[2] for key in keys])
     for token in change.tokens:
         terms = [token.name, "+".join(token.roles), token.expires and f"until {utc(token.expires)}"]
         action = "token.revoked" if token.revoked else "token.made"

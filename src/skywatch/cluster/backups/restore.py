@@ -138,6 +138,7 @@ def _whole(registry: Registry, layout: Layout, earlier_regions: list[list[Operat
         tokens=list(registry.tokens.values()),
         owners=registry.owners,
         invitations=list(registry.invitations.values()),
+        airspace=registry.airspace,
         author=Author(time.time(), administrator()),
         settings=registry.settings,
         layout=layout,

@@ -62,7 +62,7 @@ class Gaps(msgspec.Struct):
     ) -> list[tuple[str, Gap]]:
         """What each operator is to be told of this map. It changes nothing."""
         news, places = list[tuple[str, Gap]](), middles(coverage.cells)
-        for operator in operators:
+        for operator in (each for each in operators if not each.fleet()):
             rows = regions.rows(operator, coverage.cells)
             own = Coverage(coverage.time, coverage.cells[rows], coverage.grades[rows])
             told = [*self.of(operator.id).values()]

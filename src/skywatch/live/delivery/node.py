@@ -4,7 +4,7 @@ import asyncio
 
 import scipy.special  # noqa: F401 (or the first alert would wait for it to load)
 
-from skywatch.cluster.logs import ALERTS, INTERFERENCE, WEBHOOKS
+from skywatch.cluster.logs import ALERTS, INTERFERENCE, INTERFERENCE_DAYS, WEBHOOKS
 from skywatch.cluster.node import Node
 from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.delivery.saved import SavedAlerts
@@ -18,7 +18,7 @@ MAX_LAG_S = 2.0
 async def run(node: Node) -> None:
     log = await node.store.log(ALERTS)
     # A new one has no leader at first.
-    await asyncio.gather(*map(node.store.ledger, (WEBHOOKS, INTERFERENCE)))
+    await asyncio.gather(*map(node.store.ledger, (WEBHOOKS, INTERFERENCE, INTERFERENCE_DAYS)))
     duty = Duty(node.store.bus, log, node.group.index(node.spec), hands_back=node.hands_back)
     tenure: Tenure | None = None
     node.ready(

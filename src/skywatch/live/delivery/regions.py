@@ -3,7 +3,7 @@
 import hashlib
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Self
+from typing import Final, Self
 
 import msgspec
 import numpy as np
@@ -14,10 +14,15 @@ from skywatch.cluster.registry import Operator
 from skywatch.core.engine.outcome import Outcome
 from skywatch.formats.regions import region_polygons
 from skywatch.formats.routes import NOBODY, Recipients, Routes
+from skywatch.live.delivery.fleets import Fleets, PastCallsigns, callsign_codes
 from skywatch.live.delivery.operators import read_operators
 
-_PLACES = ("route_lat", "route_lon", "route_true_lat", "route_true_lon")
-_ROUTE = np.dtype([(name, "f4") for name in _PLACES])
+PLACES: Final = "route_lat", "route_lon", "route_true_lat", "route_true_lon"
+ROUTE: Final = np.dtype(
+    [*((name, "f4") for name in PLACES), ("aircraft", "u4"), ("callsign", "u8")]
+)
+"""All of a row that decides where it goes."""
+_PLACES_ONLY: Final = np.dtype([(name, "f4") for name in PLACES])
 
 
 def digest_of(region: msgspec.Raw) -> bytes:
@@ -30,9 +35,11 @@ def digest_of_all(digests: Mapping[str, bytes]) -> bytes:
 
 
 class _Region:
-    def __init__(self, packed: msgspec.Raw) -> None:
-        self.packed, self.polygons = packed, region_polygons(packed)
-        self.digest = digest_of(packed)
+    def __init__(self, operator: Operator) -> None:
+        self.packed, self.polygons = operator.region, region_polygons(operator.region)
+        self.digest, self.fleet = digest_of(operator.region), operator.fleet()
+        if self.fleet:  # its few rows are tried against the whole
+            self.polygons = np.array([shapely.multipolygons(self.polygons)])
         self.bounds = shapely.bounds(self.polygons)
         shapely.prepare(self.polygons)
         for _ in range(2):  # GEOS builds its index at the second use, which would hold up a tick
@@ -46,12 +53,17 @@ class Regions:
         self._regions: dict[str, _Region] = {
             each.id: old
             if (old := known.get(each.id)) and old.packed == each.region
-            else _Region(each.region)
+            else _Region(each)
             for each in operators
         }
-        self._ids, regions = [*self._regions], self._regions.values()
+        self._ids, every = [*self._regions], [*self._regions.values()]
+        self.fleets = Fleets({at: r.fleet for at, r in enumerate(every) if r.fleet})
+        self._fleet_areas = np.array([r.polygons[0] if r.fleet else None for r in every], object)
+        self.has_fleets = any(each.fleet for each in every)
+        plain = [at for at, region in enumerate(every) if not region.fleet]
+        regions = [every[at] for at in plain]
         self._polygons = np.concatenate([np.zeros(0, object), *(r.polygons for r in regions)])
-        self._owners = np.arange(len(regions)).repeat([len(r.polygons) for r in regions])
+        self._owners = np.array(plain, int).repeat([len(r.polygons) for r in regions])
         bounds = np.concatenate([np.zeros((0, 4)), *(r.bounds for r in regions)])
         self._bounds = bounds.astype("f4").T[:, :, None].copy()
         self.digest = digest_of_all({name: each.digest for name, each in self._regions.items()})
@@ -60,10 +72,23 @@ class Regions:
     def read(cls, path: Path) -> Self:
         return cls(read_operators(path))
 
-    def route(self, outcome: Outcome) -> Routes:
-        places = [(c.lat, c.lon, c.heard_lat, c.heard_lon) for c in outcome.incidents]
-        tables = outcome.verdicts, outcome.lost, np.array(places, _ROUTE), outcome.no_fix
-        return Routes(*map(self.recipients, (*tables, _by_place(outcome.tracks), outcome.degraded)))
+    def route(self, outcome: Outcome, past: PastCallsigns | None = None) -> Routes:
+        """Without `past`, no revision or `lost` goes to a fleet of callsigns."""
+        verdicts, lost, points = outcome.verdicts, outcome.lost, outcome.tracks
+        if self.has_fleets:
+            callsigns = (past or PastCallsigns()).of(outcome)
+            verdicts = _routes(verdicts[[*PLACES]], verdicts["head"] & 0xFFFFFF, callsigns[0])
+            lost = _routes(lost[[*PLACES]], lost["aircraft"], callsigns[1])
+        changes = outcome.incidents
+        incidents = _routes(
+            np.array([(c.lat, c.lon, c.heard_lat, c.heard_lon) for c in changes], _PLACES_ONLY),
+            np.array([int(each.aircraft, 16) for each in changes]),
+            callsign_codes(each.callsign for each in changes),
+        )
+        tracks = _routes(np.full(len(points), np.nan, _PLACES_ONLY), *_whose(points))
+        tracks["route_lat"], tracks["route_lon"] = points["lat"], points["lon"]
+        tables = verdicts, lost, incidents, outcome.no_fix, tracks, outcome.degraded
+        return Routes(*map(self.recipients, tables))
 
     def recipients(self, table: Array) -> Recipients:
         """Route rows by the claim and by where they are heard. A border belongs to both sides."""
@@ -72,16 +97,22 @@ class Regions:
             return NOBODY
         lat = np.concatenate([table["route_lat"], table["route_true_lat"]])
         lon = np.concatenate([table["route_lon"], table["route_true_lon"]])
+        lon = np.where(lon > 180, lon - 360, lon)
         known = np.flatnonzero(np.isfinite(lat))
         owners, points = self._containing(lat[known], lon[known])
-        owners, rows = np.divmod(np.unique(owners * count + known[points] % count), count)
+        pairs = owners * count + known[points] % count
+        if self.has_fleets:
+            owners, rows = self.fleets.members(*_whose(table))
+            both = np.stack([rows, rows + count])
+            inside = shapely.intersects_xy(self._fleet_areas[owners], lon[both], lat[both])
+            pairs = np.concatenate([pairs, (owners * count + rows)[inside.any(axis=0)]])
+        owners, rows = np.divmod(np.unique(pairs), count)
         present, starts = np.unique(owners, return_index=True)
         names = [self._ids[owner] for owner in present.tolist()]
         return Recipients(names, [*starts.tolist(), len(rows)], rows.astype("u4"))
 
     def _containing(self, lat: Array, lon: Array) -> tuple[Array, Array]:
         """Pairs of operator and point. Trying every box is quicker than building a tree."""
-        lon = np.where(lon > 180, lon - 360, lon)
         west, south, east, north = self._bounds
         boxed = np.flatnonzero((lon >= west) & (lon <= east) & (lat >= south) & (lat <= north))
         polygons, points = np.divmod(boxed, max(len(lat), 1))
@@ -89,8 +120,11 @@ class Regions:
         return self._owners[polygons[inside]], points[inside]
 
 
-def _by_place(points: Array) -> Array:
-    routes = np.empty(len(points), _ROUTE)
-    routes["route_lat"], routes["route_lon"] = points["lat"], points["lon"]
-    routes["route_true_lat"] = routes["route_true_lon"] = np.nan
+def _whose(table: Array) -> tuple[Array, Array]:
+    return table["aircraft"], table["callsign"]
+
+
+def _routes(places: Array, aircraft: Array, callsigns: Array) -> Array:
+    routes = np.empty(len(places), ROUTE)
+    routes[[*PLACES]], routes["aircraft"], routes["callsign"] = places, aircraft, callsigns
     return routes

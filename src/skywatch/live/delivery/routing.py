@@ -3,7 +3,7 @@
 New regions are built beside the ticks, which go on under the old ones meanwhile. Who was sent the
 verdicts before a change is read from the log, or just after a reshard from the old logs, so a
 successor finds the same. So are the operators of each incident, and its earlier ones from the alert
-log. A new writer waits for those only if it has a point that needs them.
+log. A new writer waits for those only if it has a point that needs them, or a fleet of callsigns.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from skywatch.core.engine.outcome import Outcome
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.tick import Progress, SavedTick, Terms, decode_progress, decode_tick
 from skywatch.live.delivery.audiences import Audiences
+from skywatch.live.delivery.fleets import PastCallsigns
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.delivery.rerouting import Rerouting, Sent
 from skywatch.live.delivery.steps import recover
@@ -56,6 +57,7 @@ class Routing:
         self._number = 0
         self._terms: Terms | None = None
         self._audiences, self._store = Audiences(), store
+        self._callsigns = PastCallsigns()
         self._recalling: asyncio.Task[None] | None = None
 
     def close(self) -> None:
@@ -90,14 +92,18 @@ class Routing:
     def is_ready_for(self, outcome: Outcome) -> bool:
         """If not, `tick` must wait for `finish_recalling`."""
         assert self._recalling
-        return self._recalling.done() or self._audiences.knows_all_for(outcome)
+        needs_callsigns = self._regions.fleets.go_by_callsign
+        return self._recalling.done() or (
+            self._audiences.knows_all_for(outcome) and not needs_callsigns
+        )
 
     async def finish_recalling(self) -> None:
         assert self._recalling
         await self._recalling
 
     def tick(self, progress: Progress, outcome: Outcome) -> SavedTick:
-        routes = self._regions.route(outcome)
+        self._callsigns.take(outcome, self._regions.fleets)
+        routes = self._regions.route(outcome, self._callsigns)
         if self._rerouting:
             routes = self._rerouting.correct(outcome, routes)
         routes = replace(routes, tracks=self._audiences.widen(outcome, routes))
@@ -129,6 +135,7 @@ class Routing:
         self._audiences.include({name: {*each.operators} for name, each in told.open.items()})
         async for tick in _ticks(await self._followed(last)):
             self._audiences.recall(tick.outcome, tick.routes)
+            self._callsigns.take(tick.outcome, self._regions.fleets)
 
     async def _inherited_terms(self) -> list[Terms | None]:
         spans = await self._followed(0)

@@ -17,7 +17,7 @@ from skywatch.formats.steps import Position
 from skywatch.live.delivery import heartbeat, source, steps
 from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.delivery.excerpts import DELAYED_S, Excerpt, Query
-from skywatch.live.delivery.passes import PassCounter
+from skywatch.live.delivery.passes import PassCounter, add_up_days
 from skywatch.live.delivery.region_cells import RegionCells
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.spells import QUIET_S, Spells
@@ -37,6 +37,8 @@ UNSAVED_S = 2 * QUIET_S
 """A spell that fell silent this long before a step was saved in it, or before it."""
 
 _ALERTS = Counter("skywatch_alerts", "Alerts saved", ["state"])
+_EVENTS = Counter("skywatch_area_events", "Area events that opened or ended", ["kind", "state"])
+_GAPS = Counter("skywatch_gap_notices", "Notices of gaps in coverage saved", ["state"])
 _FAILURES = Counter("skywatch_area_event_failures", "Errors in following spells and area events")
 
 
@@ -81,6 +83,7 @@ class Tenure:
             group.create_task(self._review())
             group.create_task(self._locate_sources())
             group.create_task(self._passes.save(self._node.store))
+            group.create_task(add_up_days(self._node.store))
             group.create_task(self._watch_coverage())
             await self._save(writer, step.time if step else 0.0)
 
@@ -198,3 +201,8 @@ class Tenure:
         await writer.append(steps.encode(step, self._state, writer.last + 1))
         for delivery in step.deliveries:
             _ALERTS.labels(delivery.alert.state).inc(not delivery.repeat)
+        for notice in step.notices:
+            is_new = not (notice.repeat or notice.event.merged_into)
+            _EVENTS.labels(notice.event.kind, notice.event.state).inc(is_new)
+        for told in step.gaps:
+            _GAPS.labels(told.gap.state).inc()

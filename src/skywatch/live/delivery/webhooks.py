@@ -2,7 +2,7 @@
 
 Each endpoint has a task and a cursor for each of the three, so a dead one holds up no other.
 A message is posted until it is accepted, and only then the next. It can arrive twice, under one
-`webhook-id`.
+`webhook-id`. Alertmanager and Slack are posted the pages that those messages amount to.
 """
 
 import asyncio
@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
 from http import HTTPStatus
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
@@ -24,9 +24,10 @@ from skywatch.cluster import edits
 from skywatch.cluster.lease import Lease
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Webhook
-from skywatch.formats.alerts import Delivery, Notice
-from skywatch.formats.coverage import GapNotice
+from skywatch.live.airspace.chart import Charts
 from skywatch.live.delivery.cursors import Cursors
+from skywatch.live.delivery.paging.bodies import Bodies, Message
+from skywatch.live.delivery.paging.pages import Kind
 from skywatch.live.delivery.posting import Endpoint
 from skywatch.live.delivery.saved import Counts, SavedAlerts
 
@@ -43,15 +44,14 @@ _FAILING = Gauge(
     ["operator"],
 )
 
-_Message: TypeAlias = Delivery | Notice | GapNotice
-
 
 class _Topic(NamedTuple):
     """A numbered sequence that each operator has."""
 
+    kind: Kind
     key: tuple[str, ...]  # sets its cursors and message ids apart
     last: Callable[[str], int]
-    after: Callable[[str, int], Awaitable[Sequence[_Message]]]
+    after: Callable[[str, int], Awaitable[Sequence[Message]]]
     last_of: Callable[[Counts, str], int]
 
 
@@ -68,15 +68,20 @@ class _Failure(NamedTuple):
     retry_after_s: float = 0.0
 
 
+class _Gone(Exception):
+    """The endpoint answered 410."""
+
+
 class Webhooks:
     def __init__(self, node: Node, alerts: SavedAlerts, cursors: Cursors) -> None:
         self._node, self._saved, self._cursors = node, alerts, cursors
-        self._alerts = _Topic((), alerts.last_seq, alerts.after, Counts.alert)
+        self._alerts = _Topic("incident", (), alerts.last_seq, alerts.after, Counts.alert)
         self._events = _Topic(
-            ("area events",), alerts.events.last, alerts.events.after, Counts.notice
+            "area_event", ("area events",), alerts.events.last, alerts.events.after, Counts.notice
         )
-        self._gaps = _Topic(("gaps",), alerts.gaps.last, alerts.gaps.after, Counts.gap)
+        self._gaps = _Topic("gap", ("gaps",), alerts.gaps.last, alerts.gaps.after, Counts.gap)
         self._lease = Lease(node, lambda: alerts.time)
+        self._charts = Charts(node.registry)
         self._trying_since: dict[_Sender, float] = {}
 
     async def run(self) -> None:
@@ -107,7 +112,7 @@ class Webhooks:
             _Sender(name, hook, topic, since)
             for name, hook in self._hooks()
             for is_wanted, topic, since in [
-                (True, self._alerts, hook.since),
+                (hook.filters.incidents, self._alerts, hook.since),
                 (hook.area_events, self._events, hook.area_events_since),
                 (hook.coverage, self._gaps, hook.coverage_since),
             ]
@@ -134,27 +139,27 @@ class Webhooks:
         name = _digest(operator, hook.url, *topic.key)
         seq = await self._start(sender, await self._cursors.get(name))
         await self._cursors.advance(name, seq)
+        bodies = Bodies(self._node, self._saved, self._charts, operator, hook, topic.kind)
+        await bodies.resume(await topic.after(operator, seq) if seq < topic.last(operator) else [])
         async with contextlib.aclosing(Endpoint(hook.url)) as http:
-            while True:
-                messages = await topic.after(operator, seq)
-                saved_at = self._node.now()
-                for message in messages:
-                    self._trying_since[sender] = self._node.now()
-                    try:
-                        accepted = await self._send(http, sender, message)
-                    finally:
-                        del self._trying_since[sender]
-                    if not accepted:
-                        await self._cursors.advance(name, seq)
-                        await self._node.registry.edit(
-                            lambda r: edits.mark_gone(r, operator, hook), self._node.name
-                        )
-                        return
-                    seq = message.seqs[operator]
-                    if self._node.now() - saved_at > SAVE_CURSOR_S:
-                        await self._cursors.advance(name, seq)
-                        saved_at = self._node.now()
-                await self._cursors.advance(name, seq)
+            with contextlib.suppress(_Gone):
+                while True:
+                    messages = await _within(bodies.remind_in_s(), topic.after(operator, seq))
+                    saved_at = self._node.now()
+                    for message in messages:
+                        if text := await bodies.of(message):
+                            await self._send(http, sender, message.seqs[operator], text)
+                        seq = message.seqs[operator]
+                        if self._node.now() - saved_at > SAVE_CURSOR_S:
+                            await self._cursors.advance(name, seq)
+                            saved_at = self._node.now()
+                    await self._cursors.advance(name, seq)
+                    if text := bodies.reminder():
+                        await self._send(http, sender, seq, text)
+        await self._cursors.advance(name, seq)
+        await self._node.registry.edit(
+            lambda r: edits.mark_gone(r, operator, hook), self._node.name
+        )
 
     async def _start(self, sender: _Sender, cursor: int | None) -> int:
         """The address may have a cursor from before it was removed and added again."""
@@ -172,19 +177,20 @@ class Webhooks:
                 origin = earlier.cluster_id
         return f"msg_{_digest(origin, operator, *topic.key)}_{seq}"
 
-    async def _send(self, http: Endpoint, sender: _Sender, message: _Message) -> bool:
+    async def _send(self, http: Endpoint, sender: _Sender, seq: int, text: str) -> None:
         """Until it is accepted, or else the endpoint says that it is gone."""
-        operator, text = sender.operator, _body(message, sender.operator)
-        message_id = await self._message_id(sender, message.seqs[operator])
-        pause_s = FIRST_RETRY_S
-        while failure := await self._attempt(http, sender, message_id, text):
-            # The address stays out of the log, since it often holds a secret.
-            self._node.log.warning("webhook failed", operator=operator, why=failure.why)
-            if failure.gone:
-                return False
-            await asyncio.sleep(max(pause_s, min(failure.retry_after_s, LONGEST_RETRY_AFTER_S)))
-            pause_s = min(2 * pause_s, LAST_RETRY_S)
-        return True
+        self._trying_since[sender], pause_s = self._node.now(), FIRST_RETRY_S
+        try:
+            message_id = await self._message_id(sender, seq)
+            while failure := await self._attempt(http, sender, message_id, text):
+                # The address stays out of the log, since it often holds a secret.
+                self._node.log.warning("webhook failed", operator=sender.operator, why=failure.why)
+                if failure.gone:
+                    raise _Gone
+                await asyncio.sleep(max(pause_s, min(failure.retry_after_s, LONGEST_RETRY_AFTER_S)))
+                pause_s = min(2 * pause_s, LAST_RETRY_S)
+        finally:
+            del self._trying_since[sender]
 
     async def _attempt(
         self, http: Endpoint, sender: _Sender, message_id: str, text: str
@@ -222,15 +228,11 @@ def retry_after_s(header: str, now: float) -> float:
         return 0.0
 
 
-def _body(message: _Message, operator: str) -> str:
-    kind = {Delivery: "incident", Notice: "area_event", GapNotice: "gap"}[type(message)]
-    data = message.for_operator(operator)
-    body = {
-        "type": f"{kind}.{data['state']}",
-        "timestamp": datetime.fromtimestamp(data["issued"], UTC),
-        "data": data,
-    }
-    return msgspec.json.encode(body).decode()
+async def _within(seconds: float | None, coming: Awaitable[Sequence[Message]]) -> Sequence[Message]:
+    """Returns none if they take longer."""
+    with contextlib.suppress(TimeoutError):
+        return await asyncio.wait_for(coming, seconds)
+    return []
 
 
 def _digest(*parts: str) -> str:

@@ -7,7 +7,9 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from skywatch.live.airspace.chart import Charts
 from skywatch.live.gateway import (
+    airspace,
     area_events,
     audit,
     coverage,
@@ -20,7 +22,9 @@ from skywatch.live.gateway import (
     marking,
     picture,
     replays,
+    route,
     spells,
+    statistics,
     streams,
     volunteers,
 )
@@ -43,6 +47,9 @@ _ROUTED = (
     audit,
     joining,
     exports,
+    airspace,
+    route,
+    statistics,
 )
 _READ_QUERIES = {
     area_events.area_events,
@@ -53,6 +60,7 @@ _READ_QUERIES = {
     interference.interference,
     spells.joined,
     spells.spells,
+    statistics.statistics,
 }
 """These call `read_query`. The rest of the API refuses any query, so that none is ignored."""
 _CONSOLE = Path(__file__).parents[1] / "console"
@@ -86,6 +94,9 @@ def make_app(gateway: Gateway) -> web.Application:
     app[incidents.EVIDENCE_QUEUE] = Queue(incidents.EVIDENCE_AT_ONCE)
     app[picture.REGIONS] = picture.RegionTexts()
     app[maps.MAPS] = maps.Maps()
+    app[airspace.CHARTS] = Charts(gateway.node.registry)
+    app[statistics.QUEUE] = Queue(1)
+    app[route.QUEUE] = Queue(1)
     app[interference.HOURS] = interference.Hours(gateway.node.store, app[maps.MAPS])
     app[area_events.REPORTS] = Queue(1)
     app[joining.JOINS] = deque()

@@ -3,6 +3,7 @@
 An event is described from all its aircraft, but an operator is shown only its own incidents.
 """
 
+import asyncio
 from typing import Any
 
 from aiohttp import web
@@ -11,6 +12,7 @@ from msgspec.structs import asdict, replace
 from skywatch.formats.alerts import AreaEvent
 from skywatch.live.delivery.stories import Story, summarise
 from skywatch.live.gateway import geojson
+from skywatch.live.gateway.airspace import CHARTS
 from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, read_query
 from skywatch.live.gateway.incidents import GEOJSON, dated, summary
 from skywatch.live.gateway.index import INDEX
@@ -36,7 +38,11 @@ async def area_events(request: web.Request) -> web.Response:
         async with gateway.patience():
             past, head["next"] = await request.app[INDEX].ask(lambda h: h.events(operator, window))
         found = {each.area_event: found.get(each.area_event, each) for each in past}
-    events = [_marked(gateway, operator, event) for event in found.values()]
+    events, charts = [_marked(gateway, operator, it) for it in found.values()], request.app[CHARTS]
+    names = await asyncio.to_thread(
+        lambda: [charts.current().event_names(operator, each) for each in found.values()]
+    )
+    events = [event | own for event, own in zip(events, names, strict=True)]
     if request.match_info["geojson"]:
         return geojson.response(head, events)
     return json_response(head | {"area_events": events})
@@ -54,6 +60,8 @@ async def area_event(request: web.Request) -> web.Response:
     async with gateway.patience():
         spells = await request.app[INDEX].ask(lambda history: history.spells_of(event.area_event))
         merged = await request.app[INDEX].ask(lambda history: history.merged_into(event.area_event))
+    charts = request.app[CHARTS]
+    head |= await asyncio.to_thread(lambda: charts.current().event_names(operator, event, spells))
     head["merged"] = [{"area_event": name} | gateway.marks.told(operator, name) for name in merged]
     for effect in ("no_fix", "degraded"):
         own = (each for each in spells if each.effect == effect and operator in each.operators)
@@ -72,7 +80,10 @@ async def report(request: web.Request) -> web.Response:
     async with gateway.patience(), request.app[REPORTS].turn(operator):
         account = await request.app[INDEX].ask(lambda history: history.account(event.area_event))
         spells = await request.app[INDEX].ask(lambda history: history.spells_of(event.area_event))
-        made = dated(gateway) | await maps.call(make_report, event, spells, account, operator)
+        chart = await maps.call(request.app[CHARTS].current)
+        made = dated(gateway) | await maps.call(
+            make_report, event, spells, account, operator, chart
+        )
     if request.path.endswith(".csv"):
         return web.Response(text=await maps.call(forms.as_csv, made), content_type="text/csv")
     if request.match_info["geojson"]:

@@ -11,6 +11,7 @@ from aiohttp import web
 
 from skywatch.core.coverage.grades import FLOORS_FT, RESOLUTIONS_KM, Coverage, Grade
 from skywatch.formats.coverage import SUBJECT, decode_coverage
+from skywatch.live.gateway.airspace import CHARTS
 from skywatch.live.gateway.gateway import GATEWAY, json_response, read_query
 from skywatch.live.gateway.incidents import GEOJSON, dated
 from skywatch.live.gateway.index import INDEX
@@ -55,13 +56,24 @@ async def keep(app: web.Application) -> AsyncIterator[None]:
     await asyncio.wait([task])
 
 
+async def standing_map(app: web.Application) -> Coverage | None:
+    data = app[NEWEST].data
+    found = await app[MAPS].call(_decoded, data) if data else _UNKNOWN
+    return found if found.time > app[GATEWAY].node.now() - STANDS_S else None
+
+
+def state_of(grade: Grade, limit_km: float) -> str:
+    """Returns `covered`, `thin`, `lost` or `blind`, for an operator with that limit."""
+    is_covered = RESOLUTIONS_KM.get(grade, math.inf) <= limit_km
+    return "covered" if is_covered else min(grade, Grade.THIN).name.lower()
+
+
 @routes.get("/v1/coverage" + GEOJSON)
 async def coverage(request: web.Request) -> web.Response:
-    gateway, maps, newest = request.app[GATEWAY], request.app[MAPS], request.app[NEWEST]
+    gateway, maps = request.app[GATEWAY], request.app[MAPS]
     operator = await gateway.operator(request)
-    found = await maps.call(_decoded, newest.data) if newest.data else _UNKNOWN
     head: dict[str, Any] = dated(gateway) | {"known": True, "floors_ft": FLOORS_FT}
-    if found.time > head["time"] - STANDS_S:
+    if found := await standing_map(request.app):
         head["time"] = found.time
     else:
         found, head = _UNKNOWN, head | {"known": False, "delayed": True}
@@ -81,9 +93,13 @@ async def gaps(request: web.Request) -> web.Response:
         async with gateway.patience():
             found, head["next"] = await request.app[INDEX].ask(lambda h: h.gaps(operator, window))
     listed: dict[str, list[dict[str, Any]]] = {"gaps": [], "ended": []}
-    for gap in found:
+    charts = request.app[CHARTS]
+    names = await asyncio.to_thread(
+        lambda: [charts.current().gap_names(operator, g) for g in found]
+    )
+    for gap, own in zip(found, names, strict=True):
         mark = gateway.marks.told(operator, gap.gap, gap.renewed)
-        listed["ended" if gap.ending else "gaps"].append(gap.told() | mark)
+        listed["ended" if gap.ending else "gaps"].append(gap.told() | mark | own)
     return json_response(head | listed)
 
 
@@ -91,8 +107,7 @@ def _describe(limit_km: float, grades: list[int]) -> dict[str, Any]:
     """Flat, so that a GIS can colour by any band."""
     properties: dict[str, Any] = {}
     for floor_ft, grade in zip(FLOORS_FT, map(Grade, grades), strict=True):
-        km = RESOLUTIONS_KM.get(grade, math.inf)
-        state = "covered" if km <= limit_km else min(grade, Grade.THIN).name.lower()
-        properties[f"state_{floor_ft}"] = state
-        properties[f"resolution_km_{floor_ft}"] = km if state == "covered" else None
+        state = properties[f"state_{floor_ft}"] = state_of(grade, limit_km)
+        km = RESOLUTIONS_KM[grade] if state == "covered" else None
+        properties[f"resolution_km_{floor_ft}"] = km
     return properties

@@ -13,13 +13,15 @@ from skywatch.formats.coverage import Gap, GapNotice
 from skywatch.formats.reports import Account, Flight, Footprint
 from skywatch.formats.spells import Spell
 from skywatch.formats.steps import decode_step
+from skywatch.live.delivery.passes import HOUR_S
 from skywatch.live.delivery.stories import Story
 from skywatch.live.gateway.checked_tables import CheckedTables, marks_for, sound
+from skywatch.live.gateway.reports.digests import digest_of
 from skywatch.live.gateway.searches import Search, SpellSearch, Window, callsign_label
 from skywatch.migrations.spells import spells_in
 from skywatch.storage.log import Entry
 
-FILE: Final = "history-6.sqlite"
+FILE: Final = "history-7.sqlite"
 """The number changes with the tables, since a new file is simply filled from the log."""
 ANY_FILE: Final = "history-*.sqlite*"
 
@@ -40,6 +42,10 @@ CREATE TABLE IF NOT EXISTS spans# (
 CREATE INDEX IF NOT EXISTS spans_by_size# ON spans# (kind, operator, size, since);
 CREATE INDEX IF NOT EXISTS spans_by_start# ON spans# (kind, operator, since);
 CREATE TABLE IF NOT EXISTS spells# (name PRIMARY KEY, spell, crc) WITHOUT ROWID;
+-- The spells that began in each hour: their names, and their digest unless one has changed since.
+CREATE TABLE IF NOT EXISTS begun# (hour, name, crc, PRIMARY KEY (hour, name)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS digests# (hour INTEGER PRIMARY KEY, digest, crc);
+CREATE INDEX IF NOT EXISTS stale_digests# ON digests# (hour) WHERE digest IS NULL;
 CREATE TABLE IF NOT EXISTS members# (
     event, operator, aircraft, joined, spell, crc, PRIMARY KEY (event, operator, aircraft)
 ) WITHOUT ROWID;
@@ -81,6 +87,7 @@ class AlertTables(CheckedTables):
 
     def __init__(self, path: str) -> None:
         super().__init__(path, _SCHEMA)
+        self._hour = 0  # in which digests were last renewed
 
     def add(self, entries: Sequence[Entry]) -> None:
         with self._db:
@@ -95,6 +102,8 @@ class AlertTables(CheckedTables):
                     self._add_notice(notice, step.time)
                 for told in step.gaps:
                     self._add_gap(told)
+            if (hour := int(step.time // HOUR_S)) > self._hour:
+                self._renew_digests(hour)
             self._reach(entries[-1].number, entries[-1].data)
 
     def after(self, operator: str, seq: int, limit: int) -> list[Delivery]:
@@ -137,6 +146,12 @@ class AlertTables(CheckedTables):
         """Each as last known."""
         names, more = self._overlapping("spell", operator, search)
         return [*filter(None, map(self._spell, names))], more
+
+    def digests(self, since: float, until: float) -> list[bytes]:
+        """Returns those of the hours that this period touches."""
+        query = "SELECT * FROM digests# WHERE hour >= ? AND hour <= ? ORDER BY hour"
+        rows = self._search(query, (since // HOUR_S, until // HOUR_S))
+        return [digest or self._digest(hour) for hour, digest in rows]
 
     def spells_of(self, event: str) -> list[Spell]:
         """Every operator's, with those of the events that have become part of it."""
@@ -269,6 +284,17 @@ class AlertTables(CheckedTables):
         row = self._find("spells# WHERE name = ?", name)
         return _spell(row[1]) if row else None
 
+    def _digest(self, hour: int) -> bytes:
+        query = "SELECT spells#.* FROM begun# CROSS JOIN spells# USING (name) WHERE hour = ?"
+        return digest_of([_spell(row[1]) for row in self._search(query, [hour])])
+
+    def _renew_digests(self, hour: int) -> None:
+        """Of the hours before this one."""
+        query = "SELECT * FROM digests# WHERE digest IS NULL AND hour < ?"
+        for stale, _ in [*self._search(query, [hour])]:
+            self._replace("digests#", "hour", stale, self._digest(stale))
+        self._hour = hour
+
     def _footprint(self, name: str) -> Footprint | None:
         row = self._find("footprints# WHERE event = ?", name)
         return _footprint(row[1]) if row else None
@@ -298,6 +324,8 @@ class AlertTables(CheckedTables):
         known = self._spell(name := version.key)
         spell = version.after(known) if known else version
         self._replace("spells#", "name", name, _encode(spell))
+        self._insert("begun#", hour := int(spell.since // HOUR_S), name)
+        self._replace("digests#", "hour", hour, None)
         operators = spell.operators
         added = operators - known.operators if known else operators
         is_same_span = known and known.until == spell.until

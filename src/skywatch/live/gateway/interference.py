@@ -1,4 +1,4 @@
-"""`/v1/interference`: the share of flights that were jammed or spoofed, by cell and hour."""
+"""`/v1/interference`: the share of flights that were jammed or spoofed, by cell and level."""
 
 import asyncio
 import contextlib
@@ -8,19 +8,19 @@ from typing import Annotated, Any, Final, NamedTuple
 import msgspec
 from aiohttp import web
 
-from skywatch.cluster.logs import INTERFERENCE
-from skywatch.formats.reports import Passes, decode_passes, time_of_passes, total
-from skywatch.live.delivery.passes import HOUR_S
-from skywatch.live.gateway.gateway import GATEWAY, read_query
+from skywatch.cluster.logs import INTERFERENCE, INTERFERENCE_DAYS
+from skywatch.formats.reports import BAND_FLOORS_FL, COLUMNS, Passes, time_of_passes, total
+from skywatch.live.delivery.passes import DAY_S, HOUR_S, first_entry_from, with_entries
+from skywatch.live.gateway.gateway import GATEWAY, bad_query, read_query
 from skywatch.live.gateway.incidents import GEOJSON, dated
 from skywatch.live.gateway.maps import MAPS, Maps
 from skywatch.storage.log import Ledger, Store, Trimmed
-from skywatch.storage.log.search import bisect_log
 
-MOST_HOURS: Final = 25
+MOST_DAYS: Final = 367
 MEDIUM_SHARE, HIGH_SHARE = 0.02, 0.1
 
-_KEPT_HOURS = 72
+_KEPT_HOURS = 120
+_PIECE_DAYS = 8
 _Time = Annotated[float, msgspec.Meta(ge=0, le=1e11)]
 
 routes = web.RouteTableDef()
@@ -29,6 +29,8 @@ routes = web.RouteTableDef()
 class _Span(msgspec.Struct, forbid_unknown_fields=True):
     since: _Time | None = None
     until: _Time | None = None
+    min_fl: int | None = None
+    max_fl: int | None = None
 
 
 class _Hour(NamedTuple):
@@ -44,21 +46,37 @@ class Hours:
         self._store, self._maps, self._reading = store, maps, asyncio.Lock()
         self._kept: dict[int, _Hour] = {}
 
-    async def total(self, hours: range) -> Passes:
+    async def total(self, hours: range) -> tuple[Passes, range]:
+        """Returns the hours that it holds too. An hour that is no longer kept brings its day."""
         async with self._reading:
             ledger = await self._store.ledger(INTERFERENCE)
             while True:
                 with contextlib.suppress(Trimmed):
-                    return await self._maps.call(
-                        total, hours.start, await self._each(ledger, hours)
-                    )
+                    return await self._total(ledger, await _widened(ledger, hours))
+
+    async def _total(self, ledger: Ledger, hours: range) -> tuple[Passes, range]:
+        days, passes = await self._store.ledger(INTERFERENCE_DAYS), total(hours.start, [])
+        last = await days.last_hint()
+        saved_until = int(time_of_passes((await days.get(last)).data)) + DAY_S if last else 0
+        start, stop = (
+            -(-hours.start // DAY_S) * DAY_S,
+            min(hours.stop // DAY_S * DAY_S, saved_until),
+        )
+        if start >= stop:
+            start = stop = hours.stop
+        else:
+            first, end = [await first_entry_from(days, 1, last, time) for time in (start, stop)]
+            for at in range(first, end, _PIECE_DAYS):
+                piece = [each.data async for each in days.read(at, min(at + _PIECE_DAYS, end) - 1)]
+                passes = await self._maps.call(with_entries, passes, piece)
+        ends = range(hours.start, start, HOUR_S), range(stop, hours.stop, HOUR_S)
+        parts = [part for end in ends if end for part in await self._each(ledger, end)]
+        return await self._maps.call(total, hours.start, [passes, *parts]), hours
 
     async def _each(self, ledger: Ledger, hours: range) -> list[Passes]:
         first, last, parts = max(await ledger.first(), 1), await ledger.last_hint(), []
         if hours[0] not in self._kept:
-            first = await bisect_log(
-                ledger.get, first, last, lambda d: time_of_passes(d) >= hours[0]
-            )
+            first = await first_entry_from(ledger, first, last, hours[0])
         for time in hours:
             hour = self._kept.pop(time, None) or _Hour(total(time, []), first, False)
             if not hour.is_whole and (start := max(hour.end, first)) <= last:
@@ -78,7 +96,7 @@ class Hours:
                     break
                 own.append(entry.data)
         end = first + len(own)
-        return _Hour(await self._maps.call(_with, passes, own), end, end <= last)
+        return _Hour(await self._maps.call(with_entries, passes, own), end, end <= last)
 
 
 HOURS = web.AppKey("hours", Hours)
@@ -87,30 +105,50 @@ HOURS = web.AppKey("hours", Hours)
 @routes.get("/v1/interference" + GEOJSON)
 async def interference(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
-    operator, hours = await gateway.operator(request), _hours(request, gateway.node.now())
+    operator, span = await gateway.operator(request), read_query(request, _Span)
+    hours, bands = _hours(span, gateway.node.now()), _bands(span)
     async with gateway.patience():
-        _, cells, counts = await request.app[HOURS].total(hours)
+        (_, cells, counts), hours = await request.app[HOURS].total(hours)
     head = dated(gateway) | {"since": hours.start, "until": hours.stop}
-    return await request.app[MAPS].response(request, operator, head, (cells, counts), _describe)
+    table = cells, counts.reshape(-1, COLUMNS // 2, 2)[:, bands].sum(axis=1)
+    return await request.app[MAPS].response(request, operator, head, table, describe)
 
 
-def _with(passes: Passes, entries: list[bytes]) -> Passes:
-    return total(passes.time, [passes, *map(decode_passes, entries)])
+def last_day(now: float) -> range:
+    return _hours(_Span(), now)
 
 
-def _hours(request: web.Request, now: float) -> range:
+async def _widened(ledger: Ledger, hours: range) -> range:
+    if (first := await ledger.first()) <= 1:
+        return hours
+    kept = time_of_passes((await ledger.get(first)).data)
+    start = hours.start // DAY_S * DAY_S if hours.start < kept else hours.start
+    stop = -(-hours.stop // DAY_S) * DAY_S if hours.stop // DAY_S * DAY_S < kept else hours.stop
+    return range(start, stop, HOUR_S)
+
+
+def _hours(span: _Span, now: float) -> range:
     """The starts of those that the query touches. An open end makes it a day long."""
-    span = read_query(request, _Span)
     if span.until is None:
-        span.until = now if span.since is None else span.since + 24 * HOUR_S
+        span.until = now if span.since is None else span.since + DAY_S
     end = math.ceil(span.until / HOUR_S)
     start = end - 24 if span.since is None else int(span.since // HOUR_S)
-    if not 0 < end - start <= MOST_HOURS:
-        raise web.HTTPBadRequest(text=f"bad query: ask for 1 to {MOST_HOURS} hours at a time")
+    if not 0 < end - start <= 24 * MOST_DAYS:
+        raise bad_query(f"ask for 1 hour to {MOST_DAYS} days at a time")
     return range(start * HOUR_S, end * HOUR_S, HOUR_S)
 
 
-def _describe(counts: list[int]) -> dict[str, Any]:
+def _bands(span: _Span) -> slice:
+    """Returns which pairs of counts to add up. The first has every level, known or not."""
+    if span.min_fl is None and span.max_fl is None:
+        return slice(1)
+    edges, lowest = [*BAND_FLOORS_FL, None], span.min_fl or 0
+    if not {lowest, span.max_fl} <= {*edges} or edges.index(lowest) >= edges.index(span.max_fl):
+        raise bad_query(f"`min_fl` must be below `max_fl`, and each one of {BAND_FLOORS_FL}")
+    return slice(1 + edges.index(lowest), 1 + edges.index(span.max_fl))
+
+
+def describe(counts: list[int]) -> dict[str, Any]:
     """One affected flight is left out of the `level`, since it may be a broken one."""
     flights, affected = max(counts), counts[1]  # a change of dispatcher can lose a flight's entry
     share = (affected - 1) / flights

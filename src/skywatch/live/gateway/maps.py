@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from skywatch.base import hexagons
+from skywatch.base import hexagons, outlines
 from skywatch.base.jit import Array
 from skywatch.cluster.registry import Operator
 from skywatch.live.delivery.region_cells import RegionCells
@@ -85,4 +85,4 @@ def _features(properties: dict[str, Any], cells: Array) -> bytes:
 
 @functools.lru_cache(maxsize=1 << 17)
 def _outline(cell: int) -> msgspec.Raw:
-    return msgspec.Raw(msgspec.json.encode(geojson.area(hexagons.corners(cell))))
+    return msgspec.Raw(msgspec.json.encode(outlines.area(hexagons.corners(cell))))

@@ -308,6 +308,9 @@ paths:
                   highest_ft: { type: [integer, "null"] }
                   source: { oneOf: [{ $ref: "#/components/schemas/Circle" }, { type: "null" }] }
                   flights: { type: array, items: { $ref: "#/components/schemas/Flight" } }
+                  near: { type: [string, "null"], description: "Such as: 25 NM north of Tallinn. Not in streams, nor are the next two." }
+                  airspace: { type: array, items: { $ref: "#/components/schemas/Airspace" } }
+                  aerodromes: { type: array, items: { type: object, required: [icao, iata, name, lat, lon] } }
                   notam: { type: string, description: A draft. }
         default: { $ref: "#/components/responses/Error" }
   /v1/area-events/{area_event}/report.csv:
@@ -330,10 +333,14 @@ paths:
   /v1/interference:
     get:
       summary: The flights through each H3 cell, and those that were jammed or spoofed there
-      description: Of the whole hours that the window touches, 25 at most. An open end makes it a day.
+      description: >
+        Of the whole hours that the window touches, for 367 days at most. An open end makes it a day.
+        Over 31 days ago it may take in whole days.
       parameters: &hours
         - $ref: "#/components/parameters/Since"
         - $ref: "#/components/parameters/Until"
+        - { name: min_fl, in: query, schema: { enum: [0, 100, 200, 300] } }
+        - { name: max_fl, in: query, description: Not included., schema: { enum: [100, 200, 300] } }
       responses:
         "200":
           description: Cells with equal counts are one area.
@@ -361,6 +368,91 @@ paths:
       parameters: *hours
       responses:
         "200": { $ref: "#/components/responses/GeoJson" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/statistics:
+    get:
+      summary: This operator's spells, added up by FIR, level, effect and airline
+      description: Of those that began in the window, which is 93 days at most. An open end makes it 31.
+      parameters: &period
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+      responses:
+        "200":
+          description: The totals.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Dated"
+                required: [since, until, days, all, by, area_events]
+                properties:
+                  days: { type: array, items: { type: string, format: date } }
+                  area_events: { type: object, additionalProperties: { type: integer } }
+                  all: { $ref: "#/components/schemas/Total" }
+                  by:
+                    type: object
+                    required: [fir, level, effect, airline]
+                    additionalProperties: { type: array, items: { $ref: "#/components/schemas/Total" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/statistics.csv:
+    get:
+      summary: The same totals, with a row for each group and day
+      parameters: *period
+      responses:
+        "200":
+          description: Its columns are by, name, day, flights, spells and minutes.
+          content: { text/csv: { schema: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/airspace.geojson:
+    get:
+      summary: The FIRs, sectors and routes that touch this operator's region
+      responses:
+        "200":
+          description: Each feature's properties are an Airspace.
+          content: { application/geo+json: { schema: { type: object, required: [type, features] } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/route:
+    post:
+      summary: Which legs of a planned flight are affected now, and on which the network is blind
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [waypoints]
+              properties:
+                waypoints:
+                  type: array
+                  minItems: 2
+                  maxItems: 500
+                  items: { $ref: "#/components/schemas/Waypoint" }
+      responses:
+        "200":
+          description: Each state is the worst of its parts.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Dated"
+                required: [state, legs, area_events]
+                properties:
+                  state: { $ref: "#/components/schemas/RouteState" }
+                  area_events: { type: array, items: { type: object } }
+                  legs:
+                    type: array
+                    items:
+                      type: object
+                      required: [from, to, length_nm, state, stretches]
+                      properties:
+                        state: { $ref: "#/components/schemas/RouteState" }
+                        stretches:
+                          type: array
+                          items:
+                            type: object
+                            required: [from_nm, to_nm, state, coverage, area_events]
+                            properties:
+                              state: { $ref: "#/components/schemas/RouteState" }
+                              coverage: { enum: [covered, thin, blind, lost, unknown, outside] }
+                              area_events: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Error" }
   /v1/coverage:
     get:
@@ -752,6 +844,9 @@ components:
         [area_event, state, issued, spoofed_from, spoofed_until, incident_count, struck_lat,
          struck_lon, struck_radius_km, sent_to_lat, sent_to_lon, shift_km, shift_bearing, merged_into]
       properties:
+        near: { type: [string, "null"], description: "Such as: 25 NM north of Tallinn. Not in streams, nor are the next two." }
+        airspace: { type: array, items: { $ref: "#/components/schemas/Airspace" } }
+        aerodromes: { type: array, items: { type: object, required: [icao, iata, name, lat, lon] } }
         seq: { type: integer, description: Only in notices. }
         area_event: { type: string }
         kind: { enum: [spoofing, jamming], description: Jamming may hold spoofed aircraft too. }
@@ -788,6 +883,41 @@ components:
         marked: { type: [number, "null"] }
         lapsed_mark: { $ref: "#/components/schemas/Mark" }
         noted_by: { type: [string, "null"] }
+    Airspace:
+      type: object
+      required: [kind, id, name, lower_fl, upper_fl]
+      properties:
+        kind: { enum: [fir, sector, route] }
+        id: { type: string }
+        name: { type: [string, "null"] }
+        lower_fl: { type: integer }
+        upper_fl: { type: [integer, "null"], description: Null if it has no ceiling. }
+        flights: { type: integer, description: "Struck in it. Only for one event, and in its report." }
+        lowest_fl: { type: [integer, "null"] }
+        highest_fl: { type: [integer, "null"] }
+    Waypoint:
+      type: object
+      description: It has `lat`, `lon` and `fl`, or else `aerodrome`.
+      additionalProperties: false
+      properties:
+        lat: { type: number }
+        lon: { type: number }
+        fl: { type: number, minimum: 0, maximum: 700 }
+        name: { type: string, maxLength: 60 }
+        aerodrome: { type: string, description: An ICAO or IATA code. }
+    RouteState: { enum: [affected, often_affected, blind, unknown, thin, clear] }
+    Total:
+      type: object
+      required: [name, flights, spells, minutes, daily]
+      properties:
+        name: { type: string }
+        flights: { type: integer, description: An aircraft counts once for each callsign and day. }
+        spells: { type: integer }
+        minutes: { type: number }
+        daily:
+          type: object
+          description: Those three, for each of `days`.
+          additionalProperties: { type: array, items: { type: number } }
     Circle:
       type: object
       required: [lat, lon, radius_km]
@@ -824,6 +954,9 @@ components:
       type: object
       required: [gap, state, issued, since, renewed, ending, lat, lon, radius_km, area_km2, below_ft]
       properties:
+        near: { type: [string, "null"], description: "Such as: 25 NM north of Tallinn. Not in streams, nor are the next two." }
+        airspace: { type: array, items: { $ref: "#/components/schemas/Airspace" } }
+        aerodromes: { type: array, items: { type: object, required: [icao, iata, name, lat, lon] } }
         seq: { type: integer, description: Only in notices. }
         gap: { type: string }
         state: { enum: [opened, updated, ended] }

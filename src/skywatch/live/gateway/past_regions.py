@@ -1,6 +1,7 @@
 """Which stored rows were in an operator's region when they were issued."""
 
-from typing import Final, Self
+from collections.abc import Callable
+from typing import Any, Final, Self
 
 import numpy as np
 import pyarrow as pa
@@ -11,10 +12,10 @@ from skywatch.cluster.logs import REGISTRY
 from skywatch.cluster.registry import FORMAT, Change, Operator
 from skywatch.history.archive.past import Past
 from skywatch.history.archive.selection import places_in
-from skywatch.live.delivery.regions import Regions, digest_of, digest_of_all
+from skywatch.live.delivery.fleets import callsign_codes
+from skywatch.live.delivery.regions import PLACES, ROUTE, Regions, digest_of, digest_of_all
 from skywatch.storage.log import Store
 
-_ROUTE: Final = np.dtype([(f"route_{n}", "f4") for n in ("lat", "lon", "true_lat", "true_lon")])
 _NOWHERE: Final = b""
 
 
@@ -71,9 +72,22 @@ class PastRegions:
         return table.filter(always)
 
     def _has(self, region: bytes, table: pa.Table) -> Array:
-        routes, inside = np.full(len(table), np.nan, _ROUTE), np.zeros(len(table), bool)
+        routes, inside = np.zeros(len(table), ROUTE), np.zeros(len(table), bool)
+        routes[[*PLACES]] = np.nan
         columns = (column for place in places_in(table) for column in place)
-        for name, column in zip(_ROUTE.names or (), columns, strict=False):
+        for name, column in zip(PLACES, columns, strict=False):
             routes[name] = column
+        if self._regions[region].has_fleets:
+            routes["aircraft"] = _coded(
+                table["aircraft"], lambda hexes: [int(h, 16) for h in hexes]
+            )
+            routes["callsign"] = _coded(table["callsign"], callsign_codes)
         inside[self._regions[region].recipients(routes).of(self._operator)] = True
         return inside
+
+
+def _coded(column: pa.ChunkedArray, code: Callable[[list[Any]], Any]) -> Array:
+    """`code` is given each distinct text once."""
+    encoded = column.cast(pa.string()).combine_chunks().dictionary_encode("encode")
+    codes: Array = np.array(code(encoded.dictionary.to_pylist()), "u8")[encoded.indices.to_numpy()]
+    return codes

@@ -5,6 +5,7 @@ import io
 from datetime import UTC, datetime
 from typing import Any
 
+from skywatch.base import outlines
 from skywatch.formats.reports import Place
 from skywatch.live.gateway import geojson
 
@@ -32,7 +33,7 @@ def as_geojson(report: dict[str, Any]) -> dict[str, Any]:
     event, features = report["event"], []
     for name in ("area", "source"):
         if found := report[name]:
-            shape = geojson.circle(found["lat"], found["lon"], found["radius_km"])
+            shape = outlines.circle(found["lat"], found["lon"], found["radius_km"])
             features.append(geojson.feature(shape, found | {"position": name}))
     if event["sent_to_lat"] is not None:
         spot = event["sent_to_lon"], event["sent_to_lat"]

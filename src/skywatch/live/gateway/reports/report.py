@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 from skywatch.formats.alerts import AreaEvent
 from skywatch.formats.reports import Account, Flight
 from skywatch.formats.spells import Spell
+from skywatch.live.airspace.chart import Chart
 from skywatch.live.delivery.source import locate
 from skywatch.live.gateway.reports.notam import draft_notam
 
@@ -18,7 +19,7 @@ _CIRCLE = "lat", "lon", "radius_km"
 
 
 def make_report(
-    event: AreaEvent, spells: list[Spell], account: Account, operator: str
+    event: AreaEvent, spells: list[Spell], account: Account, operator: str, chart: Chart
 ) -> dict[str, Any]:
     """All regions' spells give its area, levels and source. Only the operator's are listed.
 
@@ -40,7 +41,10 @@ def make_report(
         "source": account.footprint and locate(account.footprint)._asdict(),
         "flights": [_told(f, own.get(f.aircraft, [])) for f in flights if operator in f.operators],
     }
-    return report | {"notam": draft_notam(report)}
+    report |= chart.event_names(operator, event, spells)
+    sent = chart.event_names(operator, event, [s for s in spells if operator in s.operators])
+    home = next((each["id"] for each in sent["airspace"] if each["kind"] == "fir"), "")
+    return report | {"notam": draft_notam(report, home)}
 
 
 def _struck_at_ft(spell: Spell) -> tuple[int, ...]:

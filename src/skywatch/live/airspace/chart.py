@@ -1,0 +1,152 @@
+"""Which airspace an area event or a gap touches, and at which levels. Call these in a thread."""
+
+import functools
+import math
+from collections.abc import Sequence
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+import shapely
+
+from skywatch.base import outlines
+from skywatch.base.jit import Array
+from skywatch.cluster.registry import Airspace, Registry
+from skywatch.formats.alerts import AreaEvent
+from skywatch.formats.coverage import Gap
+from skywatch.formats.spells import Spell
+from skywatch.live.airspace.files import KINDS
+from skywatch.live.airspace.landmarks import aerodromes_within, place_in_words
+
+_ON_ROUTE_DEGREES: Final = 1 / 6  # 10 NM to the north or south, and less to the east or west
+
+
+class _Circle(NamedTuple):
+    lat: float
+    lon: float
+    radius_km: float
+
+
+class Chart:
+    """All the airspace that was loaded. Each operator is shown what is public, and its own."""
+
+    def __init__(self, airspace: dict[str, list[Airspace]]) -> None:
+        self.airspace = airspace
+        self._parts = [part for parts in airspace.values() for part in parts]
+        self._shapes = shapely.from_wkb(np.array([part.shape for part in self._parts], object))
+        self._tree = shapely.STRtree(self._shapes)
+        self._touching = functools.lru_cache(1024)(self._find_touching)
+
+    def event_names(
+        self, operator: str, event: AreaEvent, spells: Sequence[Spell] | None = None
+    ) -> dict[str, Any]:
+        """Returns its `near`, `aerodromes` and `airspace`.
+
+        A transmitter spares no level on purpose, so airspace is named though nobody was struck in
+        it. With `spells`, each says how many were, and at which levels; the worst then comes first.
+        """
+        circle = _Circle(event.struck_lat, event.struck_lon, event.struck_radius_km)
+        rows, landmarks = self._touching(circle)
+        own = self._by_key(operator, rows)
+        if spells is None:
+            return landmarks | {"airspace": [self._told(each) for each in own]}
+        placed = [(each.aircraft, at) for each in spells if (at := each.struck)]
+        aircraft = np.array([name for name, _ in placed], object)
+        places = [(at.lat, at.lon, at.altitude_ft) for _, at in placed]
+        lat, lon, altitude_ft = np.array(places, float).reshape(-1, 3).T
+        told = []
+        for each in own:
+            inside = self._inside(each, lat, lon, altitude_ft)
+            told.append(self._told(each) | _struck(aircraft[inside], altitude_ft[inside]))
+        told.sort(key=lambda each: (KINDS.index(each["kind"]), -each["flights"]))
+        return landmarks | {"airspace": told}
+
+    def gap_names(self, operator: str, gap: Gap) -> dict[str, Any]:
+        """The same, without the airspace that lies above all that has gone blind."""
+        rows, landmarks = self._touching(_Circle(gap.lat, gap.lon, gap.radius_km))
+        low = [row for row in rows if 100 * self._parts[row].lower_fl < (gap.below_ft or math.inf)]
+        return landmarks | {"airspace": [self._told(each) for each in self._by_key(operator, low)]}
+
+    def firs_at(
+        self, operator: str, lat: Array, lon: Array, altitude_ft: Array
+    ) -> dict[str, Array]:
+        """Returns, by id, the rows of the places that are in each FIR."""
+        firs = [row for row, part in enumerate(self._parts) if part.kind == "fir"]
+        inside = {
+            self._parts[own[0]].id: np.flatnonzero(self._inside(own, lat, lon, altitude_ft))
+            for own in self._by_key(operator, firs)
+        }
+        return {name: rows for name, rows in inside.items() if len(rows)}
+
+    def features(self, operator: str, region: Array) -> list[dict[str, Any]]:
+        """Returns, as GeoJSON features, all that touches these polygons."""
+        rows = np.unique(self._tree.query(region, "intersects")[1]).tolist()
+        return [
+            {
+                "type": "Feature",
+                "geometry": self._shapes[row].__geo_interface__,
+                "properties": self._told([row]),
+            }
+            for own in self._by_key(operator, rows)
+            for row in own
+        ]
+
+    def _find_touching(self, circle: _Circle) -> tuple[list[int], dict[str, Any]]:
+        outline = shapely.geometry.shape(outlines.circle(*circle))
+        landmarks = {
+            "near": place_in_words(circle.lat, circle.lon),
+            "aerodromes": aerodromes_within(*circle),
+        }
+        return self._tree.query(outline, "intersects").tolist(), landmarks
+
+    def _by_key(self, operator: str, rows: list[int]) -> list[list[int]]:
+        """Returns the rows of each airspace that the operator is shown, with FIRs first."""
+        grouped: dict[tuple[int, str], list[int]] = {}
+        for row in rows:
+            if (part := self._parts[row]).operator in (None, operator):
+                grouped.setdefault((KINDS.index(part.kind), part.id), []).append(row)
+        return [grouped[key] for key in sorted(grouped)]
+
+    def _told(self, rows: list[int]) -> dict[str, Any]:
+        parts = [self._parts[row] for row in rows]
+        ceilings = [part.upper_fl or 0 for part in parts]
+        return {
+            "kind": parts[0].kind,
+            "id": parts[0].id,
+            "name": parts[0].name,
+            "lower_fl": min(part.lower_fl for part in parts),
+            "upper_fl": max(ceilings) if all(ceilings) else None,
+        }
+
+    def _inside(self, rows: list[int], lat: Array, lon: Array, altitude_ft: Array) -> Array:
+        """A place whose level is unknown counts at every level."""
+        inside = np.zeros(len(lat), bool)
+        for row in rows:
+            part, shape = self._parts[row], shapely.from_wkb(self._parts[row].shape)
+            shape = shape.buffer(_ON_ROUTE_DEGREES) if part.kind == "route" else shape
+            west, south, east, north = shape.bounds
+            near = np.flatnonzero((lat >= south) & (lat <= north) & (lon >= west) & (lon <= east))
+            level = np.maximum(altitude_ft[near], 0) / 100
+            near = near[~((level < part.lower_fl) | (level >= (part.upper_fl or math.inf)))]
+            inside[near] |= shapely.intersects_xy(shape, lon[near], lat[near])
+        return inside
+
+
+def _struck(aircraft: Array, altitude_ft: Array) -> dict[str, Any]:
+    levels = np.maximum(altitude_ft[np.isfinite(altitude_ft)], 0) / 100
+    return {
+        "flights": len({*aircraft}),
+        "lowest_fl": math.floor(levels.min()) if len(levels) else None,
+        "highest_fl": math.ceil(levels.max()) if len(levels) else None,
+    }
+
+
+class Charts:
+    """Keeps the chart of a registry's airspace as that changes."""
+
+    def __init__(self, registry: Registry) -> None:
+        self._registry, self._chart = registry, Chart({})
+
+    def current(self) -> Chart:
+        if self._chart.airspace is not (airspace := self._registry.airspace):
+            self._chart = Chart(airspace)
+        return self._chart
