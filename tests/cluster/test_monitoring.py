@@ -19,7 +19,7 @@ from tests.cluster.test_machines import Fleet, get, operator_context
 from tests.support.cluster import skywatch, uuid_of, wait_until, write_inputs
 
 pytestmark = pytest.mark.skipif(not shutil.which("prometheus"), reason="needs Prometheus")
-DEPLOY = Path(__file__).parents[2] / "deploy"
+DEPLOY = Path(__file__).parents[2] / "src/skywatch/deploy"
 RULES = str(DEPLOY / "prometheus-rules.yml")
 
 

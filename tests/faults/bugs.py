@@ -326,8 +326,8 @@ BUGS = {
         "webhooks get every alert",
         "crash-every-dispatcher",
         "live/delivery/webhooks.py",
-        "await self._send(http, sender, message)",
-        "seq % 5 == 4 or await self._send(http, sender, message)",
+        "if text := await bodies.of(message):",
+        "if seq % 5 != 4 and (text := await bodies.of(message)):",
     ),
     "a takeover is not recorded": Bug(
         "replays exactly",

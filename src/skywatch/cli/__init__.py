@@ -24,9 +24,9 @@ _SECTIONS = {
     "To try it": "demo simulate",
     "For operators": "watch asterix sbs",
     "For volunteers": "feed",
-    "For analysts": "import score export replay",
+    "For analysts": "import score rescore export views replay",
     "For administrators, to run a cluster": (
-        "up init serve status start machines reshard upgrade use-nats"
+        "up init serve status start machines reshard upgrade use-nats deploy-files"
     ),
     "For administrators, to give access": (
         "operators airspace token tokens webhooks receivers hubs joining credentials audit"

@@ -16,7 +16,7 @@ from skywatch.history.archive.selection import ALWAYS, Box, Period, Selection, S
 from skywatch.storage.log import Store
 
 _Command = TypeVar("_Command", bound=Callable[..., None])
-_TIME_HELP = "Unix seconds, or a time such as 2027-01-05T12:00, in UTC unless it says otherwise."
+TIME_HELP = "Unix seconds, or a time such as 2027-01-05T12:00, in UTC unless it says otherwise."
 
 
 class Wanted(NamedTuple):
@@ -36,10 +36,8 @@ class Wanted(NamedTuple):
 def selecting(command: Callable[..., None]) -> Callable[..., None]:
     """Gives the command `wanted`."""
 
-    @click.option("--since", type=_unix_time, default=-math.inf, metavar="TIME", help=_TIME_HELP)
-    @click.option(
-        "--until", type=_unix_time, default=math.inf, metavar="TIME", help="Not included."
-    )
+    @click.option("--since", type=unix_time, default=-math.inf, metavar="TIME", help=TIME_HELP)
+    @click.option("--until", type=unix_time, default=math.inf, metavar="TIME", help="Not included.")
     @_list_option("--aircraft", re.compile("[0-9a-f]{6}"), "HEX", "an ICAO address such as 4ca1fa")
     @click.option(
         "--bbox",
@@ -74,7 +72,7 @@ def _list_option(
     return click.option(name, multiple=True, callback=parse, metavar=metavar, help=text)
 
 
-def _unix_time(text: str | float) -> float:
+def unix_time(text: str | float) -> float:
     if re.fullmatch(r"\d{4}|\d{8}|\d{12}|\d{14}", str(text)):
         raise ValueError(f"{text} could be a date or Unix seconds: write a date as 2027-01-05")
     seconds = math.nan

@@ -1,39 +1,32 @@
 import asyncio
 import contextlib
-import tempfile
+import math
 from collections.abc import AsyncIterator
-from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
 import click
 import numpy as np
 import pyarrow as pa
 
-from skywatch.base.errors import InputError, SkywatchError
+from skywatch.base.errors import SkywatchError
 from skywatch.cli._bulk import bulk_work
 from skywatch.cli._cluster import config_option
 from skywatch.cli._paths import FILE
-from skywatch.cli._progress import progress_bar
 from skywatch.cli._selecting import Wanted, selecting
-from skywatch.cluster.access import majority_answers
+from skywatch.cli._stored import gathered, last_step, require_operator, stored
 from skywatch.cluster.config import Config
-from skywatch.cluster.logs import ALERTS
-from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import reading
 from skywatch.core.engine.tables import track_table, verdict_table
 from skywatch.formats.alerts import alert_table, event_table
-from skywatch.formats.spells import spell_table
-from skywatch.history.archive import export
+from skywatch.formats.spells import spell_table, whole_spells
+from skywatch.history.archive import checked, episodes, export
 from skywatch.history.archive.episodes import steps_from
 from skywatch.history.archive.heard import NO_ID
-from skywatch.history.archive.past import History
 from skywatch.history.archive.recording import Recording
-from skywatch.history.archive.selection import ALWAYS, Selection
+from skywatch.history.archive.selection import ALWAYS
 from skywatch.migrations.spells import spells_in
 from skywatch.offline.files.writer import recording_writer, table_writer
 from skywatch.offline.other_frames import EXPORT_COLUMN, other_frames_of
-from skywatch.storage.log import Store
 
 _LOGGED = (
     pa.field(EXPORT_COLUMN, pa.list_(pa.int64())),
@@ -87,7 +80,7 @@ def receptions(
     `score` finds them. --since and --until go by when a frame was sent.
     """
     with contextlib.ExitStack() as stack:
-        recording, ids, lost = asyncio.run(_gather(config, out, wanted, stack))
+        recording, ids, lost = asyncio.run(gathered(config, out, wanted, stack))
         count, others = _write_recording(recording, ids, out, all_frames)
     if all_frames:
         click.echo(f"Wrote {count:,} receptions and {others:,} other frames to {out}")
@@ -114,7 +107,7 @@ def verdicts(config: Config, out: Path, wanted: Wanted, operator: str | None) ->
 
     async def copy() -> int:
         schema = verdict_table().schema
-        async with _stored(config, wanted, operator) as (history, extent, selection, registry):
+        async with stored(config, wanted, operator) as (history, extent, selection, registry):
             if operator is None:
                 return await _copy(export.verdicts(history, extent, selection), schema, out)
             from skywatch.live.gateway import own_rows
@@ -138,7 +131,7 @@ def tracks(config: Config, out: Path, wanted: Wanted, operator: str | None) -> N
 
     async def copy() -> int:
         schema = track_table().schema
-        async with _stored(config, wanted, operator) as (history, extent, selection, registry):
+        async with stored(config, wanted, operator) as (history, extent, selection, registry):
             if operator is None:
                 return await _copy(export.tracks(history, extent, selection), schema, out)
             from skywatch.live.gateway import own_rows
@@ -170,7 +163,7 @@ def area_events(config: Config, out: Path) -> None:
 
     async def read() -> pa.Table:
         async with reading(config) as (_, store, _):
-            steps = steps_from(store, ALWAYS.since, await _last_step(config, store))
+            steps = steps_from(store, ALWAYS.since, await last_step(config, store))
             return event_table([notice async for step in steps for notice in step.notices])
 
     _write(asyncio.run(read()), out, "openings and endings")
@@ -179,67 +172,67 @@ def area_events(config: Config, out: Path) -> None:
 @command.command()
 @config_option
 @_out_option
-def spells(config: Config, out: Path) -> None:
-    """Write each aircraft's times spoofed, without a fix or degraded, as last known."""
+@selecting
+@_operator_option
+def spells(config: Config, out: Path, wanted: Wanted, operator: str | None) -> None:
+    """Write each aircraft's times spoofed, without a fix or degraded, as last known.
+
+    --since and --until take those that went on in between, and --bbox goes by where each began.
+    """
 
     async def read() -> pa.Table:
-        async with reading(config) as (_, store, _):
-            steps = steps_from(store, ALWAYS.since, await _last_step(config, store))
-            return spell_table([spell async for step in steps for spell in spells_in(step)])
+        async with reading(config) as (_, store, registry):
+            if operator is not None:
+                require_operator(registry, operator)
+            last = await last_step(config, store)
+            found = await episodes.find(store, wanted.episodes, last)
+            steps = steps_from(store, ALWAYS.since, last)
+            every = whole_spells([spell async for step in steps for spell in spells_in(step)])
+        table = spell_table(
+            each
+            for each in every
+            if (
+                each.since < wanted.period.until and (each.until or math.inf) >= wanted.period.since
+            )
+            and (not wanted.aircraft or each.aircraft in wanted.aircraft)
+            and (not wanted.episodes or found.holds(each))
+            and (operator is None or operator in each.operators)
+        )
+        return table.filter(wanted.box.has(table)) if wanted.box and table else table
 
     _write(asyncio.run(read()), out, "spells")
 
 
-class _Stored(NamedTuple):
-    history: History
-    extent: export.Extent
-    selection: Selection
-    registry: Registry
+@command.command()
+@config_option
+@_out_option
+@selecting
+@_operator_option
+def coverage(config: Config, out: Path, wanted: Wanted, operator: str | None) -> None:
+    """Write how many messages got each verdict, by H3 cell and band of levels.
 
+    --area-event takes all the traffic round that event, while it lasted.
+    """
 
-@contextlib.asynccontextmanager
-async def _stored(config: Config, wanted: Wanted, operator: str | None) -> AsyncIterator[_Stored]:
-    async with reading(config) as (config, store, registry):
-        async with majority_answers(config):
-            extent = await export.extent_of(store, config.layout)
-            await registry.refresh()
-        last = await _last_step(config, store) if wanted.episodes else 0
-        selection, _ = await wanted.selection(store, last)
-        if operator is not None:
-            _require_operator(registry, operator)
-        yield _Stored(History(config, store, registry), extent, selection, registry)
+    async def read() -> pa.Table:
+        async with stored(config, wanted, operator) as (history, extent, selection, registry):
+            found = await episodes.find(
+                history.store, wanted.episodes, await last_step(config, history.store)
+            )
+            if found.events:
+                chosen, _ = await wanted._replace(episodes=[]).selection(history.store, 0)
+                selection = found.surroundings(chosen)
+            if operator is None:
+                return await checked.by_cell(
+                    export.verdicts(history, extent, selection, lists=False)
+                )
+            from skywatch.live.gateway import own_rows
 
+            return await checked.by_cell(
+                own_rows.verdicts(history, extent, selection, operator, registry)
+            )
 
-def _require_operator(registry: Registry, name: str) -> None:
-    if name not in registry.operators:
-        raise InputError(f"there is no operator with the id {name!r}")
-
-
-async def _last_step(config: Config, store: Store) -> int:
-    async with majority_answers(config):
-        return await (await store.log(ALERTS)).last()
-
-
-async def _gather(
-    config: Config, out: Path, wanted: Wanted, stack: contextlib.ExitStack
-) -> tuple[Recording, list[str], list[str]]:
-    """Also returns each row's receiver, and the lost machines that may hold more."""
-    async with _stored(config, wanted, None) as (history, extent, selection, registry):
-        layout = registry.layout or config.layout
-        lost = [*filter(layout.takes_feeders, layout.lost)]
-        if selection.areas:
-            inside = await export.spells_in(history, extent, selection)
-            selection = Selection(selection.period, (*selection.spells, inside))
-        rows = await export.rows_within(history.store, extent, export.with_twins(selection))
-        ids = [receiver.id for receiver in registry.receivers]
-        scratch = tempfile.TemporaryDirectory(prefix=f"{out.name}.", dir=out.parent)
-        recording = Recording(Path(stack.enter_context(scratch)), rows, ids, selection)
-        stack.callback(recording.close)
-        with progress_bar() as bar:
-            task = bar.add_task("Reading", total=None if selection.spells else rows)
-            advance = partial(bar.advance, task)
-            await export.gather(history, extent, selection, recording, advance)
-        return recording, ids, lost
+    _write(asyncio.run(read()), out, "rows of coverage")
 
 
 def _write_recording(
@@ -272,7 +265,7 @@ async def _copy(tables: AsyncIterator[pa.Table], schema: pa.Schema, out: Path) -
 
 async def _read_alerts(config: Config, wanted: Wanted, operator: str | None) -> pa.Table:
     async with reading(config) as (_, store, registry):
-        last = await _last_step(config, store)
+        last = await last_step(config, store)
         selection, incidents = await wanted.selection(store, last)
         steps = steps_from(store, selection.sent_within.since, last)
         deliveries = [each async for step in steps for each in step.deliveries]
@@ -281,7 +274,7 @@ async def _read_alerts(config: Config, wanted: Wanted, operator: str | None) -> 
     if operator is None:
         table = alert_table(deliveries, operators=True)
     else:
-        _require_operator(registry, operator)
+        require_operator(registry, operator)
         own = {each.alert: each for each in deliveries if operator in each.seqs}.values()
         seqs = pa.array([each.seqs[operator] for each in own], pa.int64())
         table = alert_table(own).add_column(0, "seq", seqs)

@@ -194,7 +194,7 @@ class Client:
         return await self._ask(method, path, body, limit_s, _json)
 
     async def export(self, kind: exports.Kind, out: Path, **wanted: Unpack[queries.Export]) -> None:
-        """Save the operator's past verdicts, alerts or tracks: as CSV if `out` ends in .csv."""
+        """Save one kind of the operator's past: as CSV if `out` ends in .csv."""
         path = exports.path_for(kind, out, wanted)
         await self._ask("GET", path, None, exports.EXPORT_S, partial(exports.save, out))
 

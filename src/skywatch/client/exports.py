@@ -9,7 +9,7 @@ from skywatch.client.queries import Export, query_of
 
 EXPORT_S: Final = 615.0
 """A gateway takes up to five minutes to make a file, and as long to send it."""
-Kind: TypeAlias = Literal["verdicts", "alerts", "tracks"]
+Kind: TypeAlias = Literal["verdicts", "alerts", "tracks", "spells", "coverage"]
 _CONTENT_TYPES: Final = "text/csv", "application/vnd.apache.parquet"
 
 

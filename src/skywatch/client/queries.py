@@ -17,6 +17,7 @@ class _Flights(Period, total=False):
 class Export(_Flights, total=False):
     bbox: tuple[float, float, float, float]  # west, south, east, north
     incident: str
+    area_event: str
 
 
 class Spells(_Flights, total=False):

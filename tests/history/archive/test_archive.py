@@ -1,11 +1,9 @@
 """What goes into the archive comes back, and the logs keep what their readers need."""
 
 import asyncio
-import re
 from contextlib import aclosing
 from functools import partial
 from io import BytesIO
-from pathlib import Path
 from types import SimpleNamespace
 
 import duckdb
@@ -36,6 +34,7 @@ from skywatch.history.models.versions import decode_stamp
 from skywatch.history.replay import tape
 from skywatch.history.replay.choosing import _ticks_by_engine, sample
 from skywatch.live.gateway.evidence import AFTER_S, read_evidence
+from skywatch.offline.views import views_sql
 from skywatch.storage.log import Trimmed
 from tests.core.intake.streams import START
 from tests.history.archive.rig import (
@@ -49,22 +48,19 @@ from tests.history.archive.rig import (
 from tests.live.delivery.outcomes import OPERATORS
 from tests.live.ingest.made_up import AIRCRAFT
 
-MANUAL = Path(__file__).parents[3] / "docs/archive.md"
-
 
 def written(rig):
     entries = (entry for log in RECEPTION_LOGS for entry in rig.world.entries(log))
     return np.sort(np.concatenate([decode_batch(each).receptions for each in entries]), order="id")
 
 
-def test_the_manuals_views_give_every_reception_and_verdict_whole(run):
+def test_the_views_give_every_reception_and_verdict_whole(run):
     async def story(rig):
         await asyncio.sleep(110)
         rig.pipeline.kill()
         await asyncio.sleep(40)
-        views = re.search(r"```sql\n(create view.*?)```", MANUAL.read_text(), re.DOTALL)[1]
         database = duckdb.connect()
-        database.sql(views.replace("cluster/data/archiver-a", str(rig.folder("c"))))
+        database.sql(views_sql(rig.folder("c").parent))
 
         rows = written(rig)
         frames = frame_bytes(rows["head"], rows["body"])

@@ -2,7 +2,7 @@
 
 import time
 
-import pytest
+import numpy as np
 from playwright.async_api import expect
 
 from skywatch.live.delivery import area_events
@@ -68,15 +68,25 @@ async def test_a_stopped_track_fades_tells_its_age_and_is_the_same_after_a_reloa
     assert await inked(page, "place unknown: 1") == stopped
 
 
-async def test_a_reload_keeps_the_trails(opened):
-    _, page = opened
+async def test_a_console_that_opens_late_or_reloads_has_the_same_trails(opened):
+    rig, page = opened
+    after_s = int(time.time()) - NOW
+    points = trail(after_s - 100, after_s)
+    for each in points:
+        each["lat"] -= after_s / 50
+        await rig.shards[0].say(
+            tracks=point(0x100, (each["lat"], 5), time=each["time"], track_deg=np.nan)
+        )
     await stop_clocks(page)
-    await show(page, 0, trail(-100, 0))
+    await show(page, after_s, points)
     await page.goto("/#token=west")
-    before = await inked(page, "1 aircraft")
-    await show(page, 0, trail(0, 0))
+    followed = await inked(page, "1 aircraft")
+    await show(page, after_s, points[-1:])
     await page.reload()
-    assert await inked(page, "1 aircraft") == before
+    await page.wait_for_function(
+        f"() => Object.keys(window.drawn ?? {{}}).length == {len(followed)}"
+    )
+    assert len(followed) > 20 and await inked(page, "1 aircraft") == followed
 
 
 async def test_a_mixed_jam_that_has_stopped_says_when_it_was_last_seen(opened):
@@ -111,14 +121,3 @@ async def test_a_jam_that_is_no_longer_heard_is_never_called_over(opened, monkey
     await page.get_by_role("button", name="Report").click()
     await expect(page.locator("#report dl")).to_contain_text("It may go on")
     await expect(page.locator("#report pre")).to_contain_text(" EST")
-
-
-@pytest.mark.xfail(reason="console-lacks-older-past", strict=True)
-async def test_a_console_that_opens_late_has_the_trails_too(opened):
-    rig, page = opened
-    for before_s in range(30, 0, -5):
-        await rig.shards[0].say(tracks=point(0x100, (53 - before_s / 50, 5), time=NOW - before_s))
-    await stop_clocks(page)
-    await show(page, 0, trail(0, 0))
-    await page.goto("/#token=west")
-    assert len(await inked(page, "1 aircraft")) > 2

@@ -38,7 +38,7 @@ async def test_many_gaps_are_one_alarm_and_what_is_over_comes_last(opened):
     await say(rig, *map(closed, ring(5, "opened")))
     await say(rig, *(change(0x700 + n, "opened", (41 + 5 * n, 0.5)) for n in (0, 3)))
     await page.goto("/#token=west")
-    alarms = ["Gone blind: 1,550,520 km² in 6 places", "00070", "00070", "Spoofing: 5 aircraft ("]
+    alarms = ["Gone blind: 452,059 NM² in 6 places", "00070", "00070", "Spoofing: 5 aircraft ("]
     await expect(page.locator("#news a")).to_contain_text(alarms)
     for alarm in await page.locator("#news a").all():
         await expect(alarm).to_be_in_viewport(ratio=1)
@@ -51,7 +51,7 @@ async def test_a_gaps_level_is_shown_whole_and_the_map_keeps_to_it_after_a_reloa
     await show_gaps(page, 1, mark="acknowledged")
     await page.goto("/#token=west")
     await expect(page.locator("#level")).to_have_value("20000")
-    line = page.locator(".line", has_text="below 30,000 ft.")
+    line = page.locator(".line", has_text="below FL300.")
     assert await line.evaluate("line => line.scrollWidth <= line.clientWidth")
     await page.locator("#level").select_option("3000")
     await page.reload()
@@ -89,7 +89,7 @@ async def test_finding_a_spoofed_aircraft_shows_where_it_is_among_towns_and_hide
     fly(rig, lambda seq: [verdict(1, claim, seq=seq, began=NOW, heard=WEST)])
     await page.goto("/#token=west&aircraft=000001")
     await expect(page.locator("#aircraft")).to_contain_text("Heard at50.000°N 5.000°E")
-    await expect(page.locator("#aircraft")).to_contain_text("Out by9.2 km")
+    await expect(page.locator("#aircraft")).to_contain_text("Out by5.0 NM")
     await page.wait_for_function("() => window.texts?.has('Namur') && window.diamond")
     (left, top, width, height, _), (x, y) = await page.evaluate("[label, diamond]")
     assert not (left - 13 < x < left + width and top - 7 < y < top + height + 7)
@@ -103,8 +103,8 @@ async def test_an_aircrafts_page_says_what_is_known_of_its_altitude_and_time(ope
     unsure = {"aircraft": "000002", "vertical_resolution_km": None, "time_basis": "arrived"}
     await stream(page, verdicts=[[clean | sure, clean | unsure]])
     await page.goto("/#token=west&aircraft=000001")
-    await expect(page.locator("#aircraft")).to_contain_text("35,000 ft, checked to 1.6 km")
+    await expect(page.locator("#aircraft")).to_contain_text("FL350, checked to 0.9 NM")
     await expect(page.locator("#aircraft")).not_to_contain_text("or earlier")
     await page.goto("/#aircraft=000002")
-    await expect(page.locator("#aircraft")).to_contain_text("35,000 ft, not checked")
+    await expect(page.locator("#aircraft")).to_contain_text("FL350, not checked")
     await expect(page.locator("#aircraft")).to_contain_text("Z or earlier")

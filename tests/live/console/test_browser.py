@@ -53,10 +53,10 @@ async def test_partial_is_a_mild_notice_and_a_late_verdict_replaces_nothing(open
     await expect(page.locator("#notice")).to_contain_text("may come late")
     await expect(page.locator("#link")).to_contain_text("Live")
     await page.get_by_label("Find a callsign").fill("dlh")
-    await expect(page.locator("#found li")).to_have_text("DLH4AB000001clean to 2.0 km")
+    await expect(page.locator("#found li")).to_have_text("DLH4AB000001clean to 1.1 NM")
     await page.keyboard.press("Enter")
-    await expect(page.locator("#aircraft")).to_contain_text("rules out an error of 2.0 km")
-    await expect(page.locator("#aircraft")).to_contain_text("35,000 ft")
+    await expect(page.locator("#aircraft")).to_contain_text("rules out an error of 1.1 NM")
+    await expect(page.locator("#aircraft")).to_contain_text("FL350")
 
 
 async def test_an_area_event_is_one_item_that_stays_acknowledged(opened):
@@ -92,9 +92,9 @@ async def test_an_incidents_page_is_live_keeps_its_story_and_shows_news(opened):
     await page.goto(f"/#token=west&incident={first.incident}")
     details, present = page.locator("#incident"), page.locator("#present")
     await expect(details).to_contain_text(markup)
-    await expect(present).to_contain_text("Out by1.4 km")
+    await expect(present).to_contain_text("Out by0.8 NM")
     flight = fly(rig, lambda seq: [verdict(0xABCDEF, WEST, seq=seq, heard=(50.1, 5), began=NOW)])
-    await expect(present).to_contain_text("Out by11 km")
+    await expect(present).to_contain_text("Out by5.8 NM")
     flight.cancel()
     await details.get_by_role("button", name="Dismiss").click()
     await expect(details.locator("h2")).to_contain_text("dismissed")
@@ -104,7 +104,7 @@ async def test_an_incidents_page_is_live_keeps_its_story_and_shows_news(opened):
     await say(rig, replace(first, state="updated", lat=54.15))
     await say(rig, replace(first, state="closed", evidence="Confirmed.", ending="cleared"))
     await page.reload()
-    for words in (markup, "Out by460 km", "Cleared"):
+    for words in (markup, "Out by248 NM", "Cleared"):
         await expect(details).to_contain_text(words)
 
 

@@ -98,9 +98,9 @@ async def test_now_shows_no_old_offset_beside_a_clean_verdict(opened):
     rig, page = opened
     await say(rig, first := change(1, "opened", WEST, at=FAR, began=NOW))
     await page.goto(f"/#token=west&incident={first.incident}")
-    await expect(page.locator("#present")).to_contain_text("Out by222 km")
+    await expect(page.locator("#present")).to_contain_text("Out by120 NM")
     fly(rig, lambda seq: [clean_in(NOW, 1, WEST, seq=seq, resolution_km=0.44)])
-    await expect(page.locator("#present")).to_contain_text("clean to 0.5 km")
+    await expect(page.locator("#present")).to_contain_text("clean to 0.3 NM")
     await expect(page.locator("#present")).not_to_contain_text("Out by")
 
 
@@ -116,11 +116,11 @@ async def test_a_verdict_with_no_true_position_keeps_the_last_one(opened):
         return [row]
 
     fly(rig, rows)
-    await expect(page.locator("#present")).to_contain_text("Out by111 km")
+    await expect(page.locator("#present")).to_contain_text("Out by60 NM")
     heard[0], before = None, len(count)
     while len(count) < before + 5:
         await page.wait_for_timeout(100)
-    assert "Out by111 km" in await page.locator("#present").text_content()
+    assert "Out by60 NM" in await page.locator("#present").text_content()
 
 
 async def test_an_aircraft_that_is_jammed_twice_is_counted_once_in_any_window(opened):
@@ -168,7 +168,7 @@ async def test_an_early_window_tells_the_whole_of_a_past_incident_which_can_be_m
     await say(rig, closed(first, callsign="FIN7", largest_offset_km=2.6))
     await expect(page.locator("article")).to_have_count(0)
     await page.goto(f"/#history&until={between}")
-    for words in ("FIN7", "2.6 km", "Cleared"):
+    for words in ("FIN7", "1.4 NM", "Cleared"):
         await expect(page.locator("article")).to_contain_text(words)
     await page.get_by_role("button", name="Dismiss").click()
     await expect(page.locator("article h3")).to_contain_text("dismissed")

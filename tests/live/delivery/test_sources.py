@@ -5,6 +5,7 @@ import pytest
 
 from skywatch.formats.reports import Account
 from skywatch.formats.steps import Position
+from skywatch.live.airspace.chart import Chart
 from skywatch.live.delivery import tenure, watch
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.dispatching import Dispatching
@@ -147,7 +148,7 @@ def test_a_victim_that_stays_wrong_neither_keeps_its_event_open_nor_widens_it(ef
     sky.run(300)
     spells = [each for each in sky.spells if each.area_event == event.area_event]
     assert sum(not each.ending for each in spells) == 3 and sky.described() == [event]
-    report = make_report(event, spells, Account(""), "west")
+    report = make_report(event, spells, Account(""), "west", Chart({}))
     assert report["area"]["radius_km"] < 65 and report["until"] == event.spoofed_until
 
 

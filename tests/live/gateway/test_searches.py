@@ -31,6 +31,8 @@ FILTERS = {
     "incident": "000001-1",
     "bbox": "0,40,10,60",
     "after": "0",
+    "min_fl": "100",
+    "max_fl": "200",
     "time": "1",
     "lastEventId": "1",
 }

@@ -11,7 +11,7 @@ from skywatch.cluster.logs import ALERTS
 from skywatch.formats.alerts import Alert, AreaEvent, Jam
 from skywatch.formats.spells import Spell, whole_spells
 from skywatch.formats.steps import Step, decode_step
-from skywatch.history.archive.selection import Period
+from skywatch.history.archive.selection import Circles, Period, Selection
 from skywatch.storage.log import Store
 from skywatch.storage.log.search import bisect_log
 
@@ -25,6 +25,24 @@ _SKEW_S: Final = 60.0  # between the clocks that date an alert and its step
 class Episodes(NamedTuple):
     incidents: set[str]
     spells: list[tuple[int, Period]]  # of their aircraft, and of any that were jammed
+    events: dict[str, AreaEvent]  # as last known, with those that merged into them
+
+    def holds(self, spell: Spell) -> bool:
+        if spell.area_event in self.events:
+            return True
+        return spell.incident in self.incidents
+
+    def surroundings(self, within: Selection) -> Selection:
+        """Returns a selection of every aircraft in or near the events' areas, while they lasted."""
+        since = min(each.spoofed_from for each in self.events.values())
+        until = max(
+            e.spoofed_until if e.state == "ended" else math.inf for e in self.events.values()
+        )
+        circles = [
+            (e.struck_lat, e.struck_lon, 2 * e.struck_radius_km) for e in self.events.values()
+        ]
+        period = Period(since, until).widened(MARGIN_S).within(within.period)
+        return within._replace(period=period, areas=(*within.areas, Circles(circles)))
 
 
 async def steps_from(store: Store, since: float, last: int) -> AsyncGenerator[Step[object], None]:
@@ -38,13 +56,14 @@ async def steps_from(store: Store, since: float, last: int) -> AsyncGenerator[St
 
 async def find(store: Store, names: Collection[str], last: int) -> Episodes:
     """Each name is an incident's or an area event's, and ends with the time that it began."""
-    found = Episodes(set(), [])
+    found = Episodes(set(), [], {})
     for name in names:
         reader = await _read(store, name, _began(name), last)
         if not (reader.incidents or reader.jams or reader.members):
             kind = "area event" if AREA_EVENT.fullmatch(name) else "incident"
             raise InputError(f"there is no {kind} {name}")
         found.incidents.update(reader.incidents)
+        found.events.update({n: reader.events[n] for n in reader.names if n in reader.events})
         found.spells.extend(reader.spells())
     return found
 
@@ -64,6 +83,7 @@ class _Reader:
     def __init__(self, name: str) -> None:
         self.names = {name}  # and those of the area events that turned out to be part of it
         self._name = self._heir = name  # its jammed aircraft last as long as what it merged into
+        self.events: dict[str, AreaEvent] = {}  # every one that it has met
         self._until = math.inf
         self._mergers: dict[str, str] = {}
         self._alerts: dict[str, list[Alert]] = {}  # by incident
@@ -93,6 +113,8 @@ class _Reader:
                 self._alerts.setdefault(alert.incident, []).append(alert)
         self._jams += step.jams
         self._members += (each for each in step.spells or () if is_event and each.area_event)
+        self.events |= {news.summary.area_event: news.summary for news in step.events}
+        self.events |= {notice.event.area_event: notice.event for notice in step.notices}
         told: list[Jam | AreaEvent] = [*step.jams, *(notice.event for notice in step.notices)]
         self._mergers |= {news.area_event: news.merged_into for news in told if news.merged_into}
         while more := {n for n, heir in self._mergers.items() if heir in self.names} - self.names:

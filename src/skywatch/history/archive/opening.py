@@ -47,6 +47,7 @@ class Query(NamedTuple):
     until: float = math.inf
     other_frames: bool = False  # with "both"
     lists: bool = True  # verdicts come with their `receptions`
+    keep: Callable[[pa.Table], Array] | None = None  # of verdicts, before their text is made
 
     def tables_of(self, part: Part) -> Iterable[str]:
         times = part.times_of_all if self.other_frames else part.times
@@ -224,7 +225,9 @@ class Archive:
 
         def decode(each: Fetched) -> Contents:
             if query.wanted == "verdicts":
-                return Contents(verdicts=decode_verdicts(each, query.aircraft, query.lists))
+                return Contents(
+                    verdicts=decode_verdicts(each, query.aircraft, query.lists, query.keep)
+                )
             return decode_part(each, query.aircraft)
 
         async def jobs() -> AsyncGenerator[Awaitable[Contents], None]:

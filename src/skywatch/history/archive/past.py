@@ -8,6 +8,7 @@ from typing import Final, TypeVar
 
 import pyarrow as pa
 
+from skywatch.base.jit import Array
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Registry
 from skywatch.core.engine.outcome import Outcome
@@ -139,10 +140,17 @@ class Past:
         return self._tables(first, last, Query("verdicts", self._log.name, aircraft), table_of)
 
     async def brief_verdicts(
-        self, first: int, last: int, aircraft: Aircraft = None
+        self,
+        first: int,
+        last: int,
+        aircraft: Aircraft = None,
+        keep: Callable[[pa.Table], Array] | None = None,
     ) -> AsyncGenerator[pa.Table, None]:
-        """Without `receptions`. Then the archive is much quicker than the log, so it goes first."""
-        query = Query("verdicts", self._log.name, aircraft, lists=False)
+        """Without `receptions`. Then the archive is much quicker than the log, so it goes first.
+
+        Those that `keep` does not pick may be left out.
+        """
+        query = Query("verdicts", self._log.name, aircraft, lists=False, keep=keep)
         if (end := min(await self._archive.holds_through(query.log), last)) >= first:
             with suppress(Unavailable):
                 async with aclosing(self._archive.read(query.log, first, end, query)) as found:

@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Iterable
+from itertools import product
 from typing import Final, NamedTuple, Protocol
 
 import numpy as np
 import pyarrow as pa
 
 from skywatch.base.jit import Array
+from skywatch.base.sphere import apart_km
 from skywatch.history.archive.tables.frames import Aircraft, heads_of
 
 _PLACES: Final = (("lat", "lon"), ("true_lat", "true_lon"))
@@ -50,6 +52,16 @@ class Box(NamedTuple):
             east_of, west_of = lon >= self.west, lon <= self.east
             between = east_of & west_of if self.west <= self.east else east_of | west_of
             inside |= between & (lat >= self.south) & (lat <= self.north)
+        return inside
+
+
+class Circles(NamedTuple):
+    circles: list[tuple[float, float, float]]  # latitude, longitude and radius in kilometres
+
+    def has(self, table: pa.Table) -> Array:
+        inside = np.zeros(len(table), bool)
+        for (lat, lon), (*middle, radius_km) in product(places_in(table), self.circles):
+            inside |= apart_km(lat, lon, *middle) <= radius_km
         return inside
 
 

@@ -1,6 +1,6 @@
 // Finding an aircraft, and reading its verdict.
 
-import { facts, feet, html, kmAtMost, link, nameOf, offset, place, quiet, utc } from "./dom.js";
+import { facts, html, level, link, nameOf, nmAtMost, offset, place, quiet, utc } from "./dom.js";
 import { goesOn, placesOf, viewOfId } from "./items.js";
 import { listingFacts } from "./no-fix.js";
 import { describe, look, placeOf } from "./traffic.js";
@@ -131,13 +131,13 @@ function claimFacts(verdict, spoof) {
 
 /** A clean verdict need not vouch for the altitude. */
 function altitudeOf({ altitude_ft, vertical_resolution_km: checked }, symbol) {
-  if (altitude_ft == null || symbol !== "clean") return feet(altitude_ft);
-  return `${feet(altitude_ft)}, ${checked ? `checked to ${kmAtMost(checked)}` : "not checked"}`;
+  if (altitude_ft == null || symbol !== "clean") return level(altitude_ft);
+  return `${level(altitude_ft)}, ${checked ? `checked to ${nmAtMost(checked)}` : "not checked"}`;
 }
 
 function meaning(symbol, { resolution_km, basis }, point) {
   if (symbol === "clean") {
-    return `${BASES[basis]} This rules out an error of ${kmAtMost(resolution_km)} or more: at most 1 in 20 aircraft that far out would be called clean. A smaller error is not ruled out.`;
+    return `${BASES[basis]} This rules out an error of ${nmAtMost(resolution_km)} or more: at most 1 in 20 aircraft that far out would be called clean. A smaller error is not ruled out.`;
   }
   const shown = point ? "where the receivers track it" : "where it was last known to be, not where it is";
   return {

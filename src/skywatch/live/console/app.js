@@ -1,22 +1,28 @@
 // The running console: follows the verdicts and incidents, and keeps the map and the panel current.
 
 import { AircraftPage, bestMatch, matches } from "./aircraft.js";
+import { drawAirspace } from "./airspace.js";
 import { Coverage } from "./coverage.js";
 import { byId, html, link, problem, render, utc } from "./dom.js";
 import { EventPage } from "./event.js";
 import { GapPage } from "./gap.js";
+import { HandOverPage } from "./hand-over.js";
 import { HistoryPage } from "./history.js";
 import { IncidentPage } from "./incident.js";
 import { InterferencePage } from "./interference.js";
 import { IDS, itemsOf } from "./items.js";
 import { ListPage } from "./list.js";
 import { Marker } from "./marking.js";
+import { MonthPage } from "./month.js";
 import { pause } from "./pause.js";
+import { PlaybackPage } from "./playback.js";
 import { ReportPage } from "./report.js";
+import { RoutePage } from "./route.js";
 import { Scope } from "./scope.js";
 import { Degraded, Newcomers } from "./spells.js";
 import { alarmsOf, Strip } from "./strip.js";
 import { Traffic } from "./traffic.js";
+import { Waker } from "./waking.js";
 
 const FRAME_MS = 200;
 const SETTLE_MS = 1500; // by when nearly every aircraft has had a verdict
@@ -30,9 +36,21 @@ const PAGES = {
   aircraft: AircraftPage,
   gap: GapPage,
   report: ReportPage,
+  playback: PlaybackPage,
+};
+const TABS = {
+  history: ["History", HistoryPage],
+  "hand-over": ["Hand-over", HandOverPage],
+  interference: ["Daily map", InterferencePage],
+  month: ["Month", MonthPage],
+  route: ["Route", RoutePage],
 };
 const PARTIAL =
   "One of the network's machines is out of reach or behind. What only it heard may come late.";
+const NOTHING_HEARD =
+  "No aircraft is being heard in this region. Its sky may be empty, or its receivers or their feeds may be down.";
+
+const silent = (since) => performance.now() - since > DOUBT_MS;
 
 export class App {
   traffic = new Traffic();
@@ -56,13 +74,14 @@ export class App {
 
   constructor(api, operator) {
     this.api = api;
-    this.traffic.trails.keepIn(sessionStorage, `trails ${operator.id}`);
+    this.waker = new Waker(operator.id);
     this.coverage = new Coverage(api);
     this.newcomers = new Newcomers(api);
     this.degraded = new Degraded(this);
     const onPick = (view) => view && (location.hash = new URLSearchParams(view));
     const view = () => ({ ...this, selected: this.#page?.selected?.() ?? {}, now: this.now() });
     this.scope = new Scope(byId("map"), operator.region, view, onPick);
+    drawAirspace(api, this.scope);
     const { name, roles } = operator.token;
     this.mayMark = roles.includes("mark");
     const words = [operator.id, name, !this.mayMark && "read only"];
@@ -106,8 +125,8 @@ export class App {
   }
 
   /** Gives an answer of the API to the person, as a file. */
-  async save(path, download) {
-    const options = { timeoutMs: SAVE_MS, parse: (text) => new Blob([text]) };
+  async save(path, download, timeoutMs = SAVE_MS) {
+    const options = { timeoutMs, parse: (text) => new Blob([text]) };
     const file = await this.attempt(() => this.api.request(path, options));
     if (!file) return;
     const href = URL.createObjectURL(file);
@@ -122,6 +141,7 @@ export class App {
     if (kind === "no_fix") for (const listing of data) this.traffic.list(listing);
     if (kind === "tracks") for (const point of data) this.traffic.trails.add(point);
     if (kind === "ended") this.traffic.interrupt();
+    if (kind === "status" && !this.#status) this.traffic.trails.recall(this.api, data.time);
     if (kind === "status") [this.#status, this.#heard.status] = [data, performance.now()];
   }
 
@@ -149,8 +169,8 @@ export class App {
     const kind = Object.keys(PAGES).find((name) => address.get(name));
     const id = kind && address.get(kind).toLowerCase();
     const isBroken = IDS[kind === "report" ? "event" : kind]?.test(id) === false;
-    if (address.has("history")) this.#page = new HistoryPage(this, address);
-    else if (address.has("interference")) this.#page = new InterferencePage(this, address);
+    const [, Tab] = TABS[Object.keys(TABS).find((name) => address.has(name))] ?? [];
+    if (Tab) this.#page = new Tab(this, address);
     else this.#page = kind && !isBroken ? new PAGES[kind](this, id) : new ListPage(this);
     const failure = isBroken && `This link names no ${kind}: "${id}". Was it cut short?`;
     [this.#wanted, this.#failure, this.#framed] = ["", failure, false];
@@ -168,7 +188,11 @@ export class App {
   }
 
   #trouble() {
-    const silent = (since) => performance.now() - since > DOUBT_MS;
+    const isDeaf = silent(this.#started) && !this.#hearing();
+    return this.#delay() ?? (isDeaf ? NOTHING_HEARD : null);
+  }
+
+  #delay() {
     if (silent(this.#heard.status)) {
       return "Connection lost. The picture is out of date. Trying every gateway…";
     }
@@ -179,9 +203,6 @@ export class App {
     }
     if (silent(this.#heard.incidents)) {
       return "Alerts are delayed. The incident list may be out of date.";
-    }
-    if (silent(this.#started) && !this.#hearing()) {
-      return "No aircraft is being heard in this region. Its sky may be empty, or its receivers or their feeds may be down.";
     }
     return null;
   }
@@ -208,6 +229,7 @@ export class App {
     show("clock", utc(this.now()));
     for (const [symbol, count] of Object.entries(this.counts)) show(`count-${symbol}`, `${count}`);
     document.title = news.length ? `(${news.length}) Skywatch` : "Skywatch";
+    this.waker.take(news, this.items, !this.#delay());
     if (document.hidden) return;
     render(this.#strip.view(news), byId("news"));
     this.degraded.refresh();
@@ -258,8 +280,7 @@ export class App {
         "nav",
         {},
         tab({}, "Now", ListPage),
-        tab({ history: "" }, "History", HistoryPage),
-        tab({ interference: "" }, "Daily map", InterferencePage),
+        Object.entries(TABS).map(([name, [words, kind]]) => tab({ [name]: "" }, words, kind)),
         box,
       ),
       problem(this.#failure),

@@ -1,7 +1,7 @@
 // What the receivers could rule out at the chosen level, and the gaps that have opened in that.
 
 import { hatching } from "./cells.js";
-import { byId, feet, html, km, link, place } from "./dom.js";
+import { byId, html, KM_PER_NM, level, link, nm, nmAtMost, place } from "./dom.js";
 import { Resource } from "./resource.js";
 import { colour } from "./symbols.js";
 
@@ -50,7 +50,7 @@ function gathered(areas, floor) {
   for (const area of areas) {
     const [state, fine] = [area[`state_${floor}`], area[`resolution_km_${floor}`]];
     if (state === "blind") continue;
-    const look = UNCOVERED[state] ?? { fill: GREENS[fine], words: `Rules out ${fine} km` };
+    const look = UNCOVERED[state] ?? { fill: GREENS[fine], words: `Rules out ${nmAtMost(fine)}` };
     alike.set(look.words, { ...look, cells: area.cells.concat(alike.get(look.words)?.cells ?? []) });
   }
   return [...alike.values()];
@@ -63,15 +63,15 @@ export function showLevelOf({ below_ft }) {
   if (byId("level").value !== floor) byId("level").value = floor;
 }
 
-export const extent = (area_km2) => `${area_km2.toLocaleString("en")} km²`;
+export const extent = (area_km2) => `${Math.round(area_km2 / KM_PER_NM ** 2).toLocaleString("en")} NM²`;
 
 /** A gap that has been restored is given as it was at its worst. */
-export function gapLines({ gap, area_km2, ending, below_ft, lat, lon, radius_km }) {
-  const levels = below_ft ? `at some levels below ${feet(below_ft)}.` : "in parts at every level.";
+export function gapLines({ gap, area_km2, ending, below_ft, lat, lon, radius_km, near }) {
+  const levels = below_ft ? `at some levels below ${level(below_ft)}.` : "in parts at every level.";
   return [
     link({ gap }, "Gone blind"),
     html("b", {}, `${extent(area_km2)}${ending === "restored" ? " were" : ""} lost `),
     html("b", {}, levels),
-    `In parts within ${km(radius_km)} of ${place(lat, lon)}.`,
+    `In parts within ${nm(radius_km)} of ${place(lat, lon)}${near ? `, ${near}` : ""}.`,
   ];
 }

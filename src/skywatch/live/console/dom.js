@@ -42,11 +42,21 @@ export function span(seconds) {
 
 export const km = (value) => `${value < 10 ? value.toFixed(1) : Math.round(value)} km`;
 
-/** What is ruled out must not be rounded down. */
-export const kmAtMost = (value) =>
-  km(value < 10 ? Math.ceil(value * 10 - 1e-6) / 10 : Math.ceil(value));
+export const KM_PER_NM = 1.852;
 
-export const feet = (value) => value != null && `${value.toLocaleString("en")} ft`;
+const miles = (value) => `${value < 10 ? value.toFixed(1) : Math.round(value)} NM`;
+
+/** The API has kilometres and feet, and a controller nautical miles and flight levels. */
+export const nm = (valueKm) => miles(Math.max(valueKm / KM_PER_NM, 0.1));
+
+/** What is ruled out must not be rounded down. */
+export function nmAtMost(valueKm) {
+  const value = valueKm / KM_PER_NM;
+  return miles(value < 10 ? Math.ceil(value * 10 - 1e-6) / 10 : Math.ceil(value));
+}
+
+export const level = (feet) =>
+  feet != null && `FL${`${Math.round(Math.max(feet, 0) / 100)}`.padStart(3, "0")}`;
 
 /** Controllers know a flight by its callsign. */
 export const nameOf = ({ callsign, aircraft }) => callsign ?? aircraft.toUpperCase();
@@ -61,13 +71,13 @@ export function place(lat, lon, radiusKm) {
   if (lat == null) return null;
   const north = `${Math.abs(lat).toFixed(3)}°${lat < 0 ? "S" : "N"}`;
   const east = `${Math.abs(lon).toFixed(3)}°${lon < 0 ? "W" : "E"}`;
-  return `${north} ${east}${radiusKm ? ` ± ${km(Math.max(radiusKm, 0.1))}` : ""}`;
+  return `${north} ${east}${radiusKm ? ` ± ${nmAtMost(radiusKm)}` : ""}`;
 }
 
-export const within = ({ lat, lon, radius_km }) => `within ${km(radius_km)} of ${place(lat, lon)}`;
+export const within = ({ lat, lon, radius_km }) => `within ${nm(radius_km)} of ${place(lat, lon)}`;
 
 /** How far a claim is from where the crowd hears the aircraft, if both are known. */
 export function offset({ lat, lon, true_lat, true_lon }) {
   if (lat == null || true_lat == null) return null;
-  return km(L.latLng(lat, lon).distanceTo([true_lat, true_lon]) / 1000);
+  return nm(L.latLng(lat, lon).distanceTo([true_lat, true_lon]) / 1000);
 }

@@ -1,6 +1,7 @@
 // One area event's page: where it strikes, where it sends aircraft, and which they are.
 
-import { facts, flightLink, html, km, link, problem, quiet, utc, within } from "./dom.js";
+import { airspaceFacts } from "./airspace.js";
+import { facts, flightLink, html, link, nm, problem, quiet, utc, within } from "./dom.js";
 import { alone, circleOf, isSeen, phaseOf, titleOf } from "./items.js";
 import { aircraftIn, badge, kindsIn, lastSeen, newcomers, outcome, target } from "./list.js";
 import { spanOf } from "./map.js";
@@ -70,6 +71,7 @@ export class EventPage {
         ["Aircraft", jams ? `${kindsIn(event)}, in all regions` : listed],
         ["Sent to", event.incident_count > 0 && (target(event) || "no one place")],
         ["Struck", within(circleOf(event, "struck"))],
+        ...airspaceFacts(this.page.value ?? event),
         ["Source", source && `95% likely ${within(source)}`],
         ["Merged into", event.merged_into && link({ event: event.merged_into }, event.merged_into)],
         ["Event", link({ event: id }, id)],
@@ -78,6 +80,7 @@ export class EventPage {
         "div",
         { class: "actions" },
         html("button", { onclick: () => (location.hash = `report=${id}`) }, "Report"),
+        html("button", { onclick: () => (location.hash = `playback=${id}`) }, "Play back"),
         html("button", { onclick: save }, "Save GeoJSON"),
       ),
       incidents.length > 0 && html("h4", {}, "Spoofed aircraft"),
@@ -100,7 +103,7 @@ function row(incident) {
     "li",
     { key: incident.incident },
     flightLink(incident),
-    html("span", {}, worst && `${km(worst)} out or more`),
+    html("span", {}, worst && `${nm(worst)} out or more`),
     badge(alone(incident)),
   );
 }

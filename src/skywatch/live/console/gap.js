@@ -1,7 +1,8 @@
 // The page of one gap in coverage.
 
+import { airspaceFacts } from "./airspace.js";
 import { showLevelOf } from "./coverage.js";
-import { html, problem, quiet, utc } from "./dom.js";
+import { facts, html, problem, quiet, utc } from "./dom.js";
 import { isAlarming } from "./items.js";
 import { card } from "./list.js";
 import { spanOf } from "./map.js";
@@ -52,6 +53,7 @@ export class GapPage {
       { class: "page" },
       card(item, app, { besideNote: true }),
       ending ? quiet(`${ENDINGS[ending]} at ${utc(issued)}.`) : advice,
+      facts(airspaceFacts(item.gap)),
       markNote(item, app),
       others.length > 0 && html("h4", {}, "Other gaps that nobody has seen to"),
       others.map((other) => card(other, app)),

@@ -1,7 +1,7 @@
 // One incident's page: its story, why it is doubted, and a replay to check that.
 
 import { chart } from "./chart.js";
-import { facts, feet, html, km, link, nameOf, offset, place, problem, quiet, utc } from "./dom.js";
+import { facts, html, level, link, nameOf, nm, offset, place, problem, quiet, utc } from "./dom.js";
 import { alone, goesOn, isOpen, lastSuspect, placesOf } from "./items.js";
 import { badge, ending } from "./list.js";
 import { markButtons, markNote } from "./marking.js";
@@ -60,13 +60,14 @@ export class IncidentPage {
         ["Last suspect", incident.ending === "unheard" && utc(lastSuspect(incident))],
         ["Outcome", over],
         ["Incident", link({ incident: this.id }, this.id)],
+        ["Playback", link({ playback: this.id }, "Play it back")],
         ["Area event", event && link({ event }, event)],
       ]),
       isOpen(incident) && html("div", { class: "page", id: "present" }, this.#present(incident)),
       html("h4", {}, "At its worst alert"),
       facts([
-        ["Out by", incident.largest_offset_km && `${km(incident.largest_offset_km)} or more`],
-        ["Altitude", feet(incident.worst.altitude_ft)],
+        ["Out by", incident.largest_offset_km && `${nm(incident.largest_offset_km)} or more`],
+        ["Altitude", level(incident.worst.altitude_ft)],
         ...positions(incident.worst, "Claimed"),
       ]),
       html("h4", {}, "Receivers: expected against heard"),
@@ -88,7 +89,7 @@ export class IncidentPage {
       html("h4", {}, "Now"),
       facts([
         ["Verdict", verdict ? describe(verdict, this.app.now()) : "not heard here"],
-        ["Altitude", feet(verdict?.altitude_ft)],
+        ["Altitude", level(verdict?.altitude_ft)],
         ...(spoofed ? [["Out by", offset(incident)], ...positions(incident, "Claims")] : []),
         ...trackFacts(traffic.trails.newest(incident.aircraft)),
       ]),

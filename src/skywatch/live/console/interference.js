@@ -1,4 +1,4 @@
-// The map of the share of flights that were jammed or spoofed, for a day or an hour.
+// The map of the share of flights that were jammed or spoofed, for an hour or any days.
 
 import { hatching } from "./cells.js";
 import { facts, html, link, problem, quiet, utc } from "./dom.js";
@@ -10,6 +10,14 @@ const ANSWER_MS = 15_000;
 const HOUR_S = 3600;
 const LATEST_S = Date.parse("2100") / 1000;
 const HOURS = Array.from({ length: 24 }, (_, hour) => `${hour}`.padStart(2, "0"));
+const BANDS = {
+  "": "All",
+  "0-100": "Below FL100",
+  "100-200": "FL100 to FL199",
+  "200-300": "FL200 to FL299",
+  "300": "FL300 and above",
+};
+const MOST_DAYS = 366;
 const LEVELS = {
   low: { fill: "#1f5f55", words: "Under 2%" },
   medium: { fill: hatching(colour.unknown, true), words: "2 to 10%" },
@@ -25,8 +33,13 @@ export class InterferencePage {
     this.day = utc(asked >= 0 && asked < LATEST_S ? asked : app.now()).slice(0, 10);
     this.hour = HOURS.includes(address.get("hour")) ? address.get("hour") : "";
     this.since = Date.parse(`${this.day}T${this.hour || "00"}:00Z`) / 1000;
-    this.length = HOUR_S * (this.hour ? 1 : 24);
+    this.days = this.hour ? 1 : Math.min(Math.max(Math.round(address.get("days")) || 1, 1), MOST_DAYS);
+    this.length = HOUR_S * (this.hour ? 1 : 24 * this.days);
+    this.band = Object.keys(BANDS).find((each) => each === address.get("levels")) ?? "";
     this.query = new URLSearchParams({ since: this.since, until: this.since + this.length });
+    const [lowest, highest] = this.band.split("-");
+    if (lowest) this.query.set("min_fl", lowest);
+    if (highest) this.query.set("max_fl", highest);
     const load = () => app.api.request(`interference?${this.query}`, { timeoutMs: ANSWER_MS });
     this.map = new Resource(async () => pictureOf(await load()), EVERY_MS);
   }
@@ -40,11 +53,12 @@ export class InterferencePage {
   }
 
   view() {
-    const { day, hour, map } = this;
-    const go = (view) => (location.hash = new URLSearchParams({ interference: day, hour, ...view }));
+    const { day, hour, days, band, map } = this;
+    const rest = { ...(days > 1 && { days }), ...(band && { levels: band }) };
+    const go = (view) => (location.hash = new URLSearchParams({ interference: day, hour, ...rest, ...view }));
     const step = (way, words) => {
       const time = utc(this.since + way * this.length);
-      return link({ interference: time.slice(0, 10), hour: hour && time.slice(11, 13) }, words);
+      return link({ interference: time.slice(0, 10), hour: hour && time.slice(11, 13), ...rest }, words);
     };
     const onchange = ({ target }) => target.value >= "2000" && go({ interference: target.value });
     const date = { type: "date", key: day, defaultValue: day, onchange };
@@ -52,6 +66,9 @@ export class InterferencePage {
       html("option", { value, selected: value === hour }, value ? `${value}:00Z` : "All day"),
     );
     const hours = html("select", { onchange: (e) => go({ hour: e.target.value }) }, options);
+    const count = { type: "number", min: 1, max: MOST_DAYS, key: days, defaultValue: days };
+    count.onchange = ({ target }) => go({ days: target.value, hour: "" });
+    const bands = Object.entries(BANDS).sort().map(([value, words]) => html("option", { value, selected: value === band }, words));
     const name = `interference-${day}${hour && `T${hour}`}.geojson`;
     const onclick = () => this.app.save(`interference.geojson?${this.query}`, name);
     return html(
@@ -59,9 +76,11 @@ export class InterferencePage {
       { class: "page", id: "interference" },
       html(
         "form",
-        { class: "search" },
+        { class: "search", onsubmit: (event) => event.preventDefault() },
         html("label", {}, "Day, UTC", html("input", date)),
         html("label", {}, "Hour", hours),
+        html("label", {}, "Number of days", html("input", count)),
+        html("label", {}, "Levels", html("select", { onchange: (e) => go({ levels: e.target.value }) }, bands)),
       ),
       html("div", { class: "actions" }, step(-1, "‹ Earlier"), step(1, "Later ›")),
       html("h4", {}, "Flights that were jammed or spoofed"),

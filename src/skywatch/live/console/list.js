@@ -1,7 +1,7 @@
 // Cards for incidents and area events. A card keeps its height, and its buttons their places.
 
 import { gapLines } from "./coverage.js";
-import { flightLink, html, km, link, offset, place, utc } from "./dom.js";
+import { flightLink, html, link, nm, offset, place, utc } from "./dom.js";
 import {
   began,
   goesOn,
@@ -64,7 +64,7 @@ export const aircraftIn = (incidents) => new Set(incidents.map(({ aircraft }) =>
 
 export function target({ sent_to_lat, sent_to_lon, shift_km, shift_bearing }) {
   if (sent_to_lat !== null) return place(sent_to_lat, sent_to_lon);
-  return shift_km !== null && `${km(shift_km)} off, towards ${shift_bearing}°`;
+  return shift_km !== null && `${nm(shift_km)} off, towards ${shift_bearing}°`;
 }
 
 /** Who has joined an event since a person marked it, or else its newest aircraft. */
@@ -114,7 +114,7 @@ function eventLines(item, app) {
 
 function incidentLines(incident, app) {
   const over = ending(incident, app.now());
-  const worst = incident.largest_offset_km && `Out by ${km(incident.largest_offset_km)} or more.`;
+  const worst = incident.largest_offset_km && `Out by ${nm(incident.largest_offset_km)} or more.`;
   const present = !over && offset(incident);
   return [
     flightLink(incident),

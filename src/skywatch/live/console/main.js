@@ -6,6 +6,7 @@ import { byId } from "./dom.js";
 import { ATLAS } from "./map.js";
 import { drawLegend } from "./symbols.js";
 import { pause } from "./pause.js";
+import { askForToken, offerToken, signOutEverywhere } from "./sharing.js";
 import { TOWNS } from "./towns.js";
 
 const CONNECT_MS = 2500;
@@ -23,7 +24,9 @@ function takeToken() {
 }
 
 function signIn(refusal = "") {
+  if (sessionStorage.token) sessionStorage.refused = sessionStorage.token;
   delete sessionStorage.token;
+  askForToken();
   const dialog = byId("sign-in");
   byId("refusal").textContent = refusal;
   dialog.onclose = () => sessionStorage.token || dialog.showModal();
@@ -63,14 +66,12 @@ async function main() {
   addEventListener("hashchange", () => takeToken() && location.reload());
   if (!sessionStorage.token) return signIn();
   byId("sign-out").hidden = false;
-  byId("sign-out").onclick = () => {
-    delete sessionStorage.token;
-    location.reload();
-  };
+  byId("sign-out").onclick = signOutEverywhere;
   const api = new Api(sessionStorage.token, JSON.parse(sessionStorage.gateways ?? "[]"));
   try {
     const operator = await connect(api);
     api.learnGateways(operator.gateways);
+    offerToken();
     keepCopy().catch(() => {}); // browsers allow it only over HTTPS and on loopback
     await new App(api, operator).run();
   } catch (error) {

@@ -9,6 +9,13 @@ export const near = (lon, centre) => lon + 360 * Math.round((centre - lon) / 360
 export const spanOf = (lat, lon, radiusKm) =>
   [1, -1].map((way) => [lat + (way * radiusKm) / 111.2, lon]);
 
+const NauticalScale = L.Control.Scale.extend({
+  _updateMetric(mostMetres) {
+    const miles = this._getRoundNum(mostMetres / 185.2) / 10;
+    this._updateScale(this._mScale, `${miles} NM`, (1852 * miles) / mostMetres);
+  },
+});
+
 export function makeMap(element, region) {
   const polygons = polygonsOf(region);
   const middles = polygons.map(([outer]) => middle(outer));
@@ -21,7 +28,7 @@ export function makeMap(element, region) {
     maxZoom: 13,
   });
   map.attributionControl.setPrefix("Leaflet").addAttribution("Natural Earth");
-  L.control.scale({ imperial: false, position: "bottomright" }).addTo(map);
+  new NauticalScale({ imperial: false, position: "bottomright" }).addTo(map);
   const style = { color: "#6f9fd8", weight: 1.2, fillOpacity: 0.05, interactive: false };
   const outline = L.polygon(placed(polygons, centre), style);
   map.fitBounds(outline.getBounds(), { padding: [30, 30] });

@@ -1,6 +1,6 @@
 // Aircraft that are heard, and give no position.
 
-import { feet, flightLink, html, place, quiet, span, utc } from "./dom.js";
+import { flightLink, html, level, place, quiet, span, utc } from "./dom.js";
 
 const MOST_LISTED = 500;
 
@@ -29,7 +29,7 @@ const row = (listing, when) =>
     "li",
     { key: listing.aircraft },
     flightLink(listing),
-    html("span", {}, feet(listing.altitude_ft)),
+    html("span", {}, level(listing.altitude_ft)),
     html("time", {}, when),
   );
 

@@ -82,7 +82,7 @@ function showOwners({ site, surveyed, setup }) {
 
 function offer(site, { lat, lon, radius_m }) {
   const away = km(L.latLng(lat, lon).distanceTo([site.lat, site.lon]) / 1000);
-  const words = `Arrival times put it ${away} from there, at ${place(lat, lon, radius_m / 1000)}. `;
+  const words = `Arrival times put it ${away} from there, at ${place(lat, lon)} ± ${km(Math.max(radius_m / 1000, 0.1))}. `;
   const onclick = () => {
     picker.show({ lat, lon });
     save();

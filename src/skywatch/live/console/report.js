@@ -1,6 +1,7 @@
 // An area event's report, laid out for paper. It is kept current until the event has ended.
 
-import { facts, feet, html, km, link, place, problem, quiet, timeOfDay, utc, within } from "./dom.js";
+import { airspaceFacts } from "./airspace.js";
+import { facts, html, level, link, nm, place, problem, quiet, timeOfDay, utc, within } from "./dom.js";
 import { circleOf, titleOf } from "./items.js";
 import { kindsIn, target } from "./list.js";
 import { spanOf } from "./map.js";
@@ -82,9 +83,9 @@ export class ReportPage {
 }
 
 const likely = (source) =>
-  `95% likely ${within(source)}, or within ${km(source.all_round_radius_km)} if it is not beamed`;
+  `95% likely ${within(source)}, or within ${nm(source.all_round_radius_km)} if it is not beamed`;
 
-const levels = ({ lowest_ft, highest_ft }) => [...new Set([lowest_ft, highest_ft].map(feet))];
+const levels = ({ lowest_ft, highest_ft }) => [...new Set([lowest_ft, highest_ft].map(level))];
 
 function outcome({ state, unheard }) {
   if (unheard) return "It may go on: its area is no longer heard.";
@@ -100,6 +101,7 @@ function summary(report) {
     ["Struck", within(circleOf(event, "struck"))],
     ["Area", `${within(report.area)}, where flights were while affected`],
     ["Levels", levels(report).filter(Boolean).join(" to ")],
+    ...airspaceFacts(report),
     ["Aircraft", `${event.aircraft_count ?? event.incident_count} in all regions${counted}`],
     ["Sent to", target(event)],
     ["Source", source ? likely(source) : "too few aircraft were placed to tell"],

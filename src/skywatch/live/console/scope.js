@@ -1,7 +1,7 @@
 // Everything that moves, drawn on one canvas above the map: an element for each aircraft is too slow.
 
 import { CellLayer } from "./cells.js";
-import { feet, nameOf, offset, timeOfDay } from "./dom.js";
+import { level, nameOf, offset, timeOfDay } from "./dom.js";
 import { circleOf, isJamming, phaseOf, stands, titleOf } from "./items.js";
 import { makeMap, near, spanOf } from "./map.js";
 import { colour, drawSymbol, freshPen, stroke } from "./symbols.js";
@@ -73,7 +73,9 @@ export class Scope {
     this.pen = freshPen(this.#canvas, size.x, size.y);
     this.#targets = [];
     if (selected.report) this.#drawReport(selected.report);
+    if (selected.past) this.#drawPast(selected.past);
     if (!this.showsTraffic) return;
+    for (const leg of selected.legs ?? []) this.#drawLeg(leg);
     for (const points of traffic.trails.all()) this.#drawTrack(points);
     for (const verdict of traffic.aircraft.values()) this.#drawAircraft(verdict, now);
     for (const { aircraft } of degraded.spells()) {
@@ -103,8 +105,51 @@ export class Scope {
       const words = `${nameOf(selected.verdict)}  ${describe(selected.verdict, now)}`;
       this.#label(this.#point(lat, lon), words, colour.text);
     }
+    this.#labelPointed();
+  }
+
+  #labelPointed() {
     const pointed = this.#pointer && this.#target(this.#pointer);
     if (pointed) this.#label(pointed.point, pointed.words(), colour.text);
+  }
+
+  /** `claims` and `tracks` hold each aircraft's verdicts and points up to that time. */
+  #drawPast({ area, claims, tracks }) {
+    const { pen } = this;
+    if (area) this.#circle(area.lat, area.lon, area.radius_km);
+    if (area) stroke(pen, colour.text, 1.4);
+    const mark = (row, symbol, words, heading) => {
+      const point = this.#point(row.lat, row.lon);
+      drawSymbol(pen, symbol, point, heading);
+      const view = row.incident && { incident: row.incident };
+      this.#targets.push({ point, view, words: () => `${nameOf(row)}  ${level(row.altitude_ft) || ""}  ${words}` });
+    };
+    for (const points of tracks) {
+      this.#drawTrack(points);
+      mark(points.at(-1), points.at(-1).reason === "no_fix" ? "no_fix" : "heard", "tracked here");
+    }
+    for (const own of claims.map((rows) => rows.filter(({ lat }) => lat !== null))) {
+      const [before, last] = [own.at(-2), own.at(-1)];
+      if (!last) continue;
+      pen.fillStyle = colour.suspect;
+      for (const { lat, lon } of own.filter(({ verdict }) => verdict === "suspect")) {
+        const { x, y } = this.#point(lat, lon);
+        pen.fillRect(x - 1, y - 1, 2, 2);
+      }
+      const to = this.#point(last.lat, last.lon);
+      if (last.true_lat !== null) this.#line(to, this.#point(last.true_lat, last.true_lon));
+      if (last.true_lat !== null) stroke(pen, `${colour.suspect}40`, 1);
+      const east = before ? (last.lon - before.lon) * Math.cos((last.lat * Math.PI) / 180) : 0;
+      mark(last, last.verdict, last.verdict.replace("_", " "), Math.atan2(east, last.lat - (before ?? last).lat));
+    }
+    this.#labelPointed();
+  }
+
+  /** In the colour of its worst stretch. Only a clear leg is solid. */
+  #drawLeg({ from, to, state }) {
+    const style = { clear: colour.clean, affected: colour.suspect, often_affected: colour.suspect }[state];
+    this.#line(this.#point(from.lat, from.lon), this.#point(to.lat, to.lon));
+    stroke(this.pen, style ?? colour.unknown, 2.5, state === "clear" ? [] : [8, 5]);
   }
 
   #point(lat, lon) {
@@ -166,7 +211,7 @@ export class Scope {
 
   #drawGap({ lat, lon, radius_km, below_ft, mark, ending }) {
     if (mark === "dismissed" || ending === "restored") return;
-    const words = `Parts gone blind${below_ft ? ` below ${feet(below_ft)}` : ""}`;
+    const words = `Parts gone blind${below_ft ? ` below ${level(below_ft)}` : ""}`;
     this.#circle(lat, lon, radius_km);
     stroke(this.pen, colour.unknown, 1.6, [2, 5]);
     this.#label(this.#point(...spanOf(lat, lon, radius_km)[0]), words, colour.unknown);

@@ -1,6 +1,6 @@
 // Spells: when an aircraft was spoofed, had no fix, or reported a poor one.
 
-import { feet, flightLink, html, link, place, quiet, span, utc } from "./dom.js";
+import { flightLink, html, level, link, place, quiet, span, utc } from "./dom.js";
 import { Resource } from "./resource.js";
 
 const EVERY_MS = 2000;
@@ -60,7 +60,7 @@ export class Degraded {
         "li",
         { key: spell.aircraft },
         flightLink(spell),
-        html("span", {}, feet(this.app.traffic.aircraft.get(spell.aircraft).altitude_ft)),
+        html("span", {}, level(this.app.traffic.aircraft.get(spell.aircraft).altitude_ft)),
         html("time", {}, `since ${utc(spell.since)}`),
       );
     return html(
@@ -78,7 +78,7 @@ export const keyOf = ({ aircraft, effect, since }) => `${aircraft} ${effect} ${s
 export function spellCard(spell) {
   const { effect, since, until, ending, area_event, lat, lon, radius_km, altitude_ft } = spell;
   const lasted = until === null ? ", and it goes on" : ` for ${span(until - since)}${ending === "unheard" ? " or more" : ""}`;
-  const struck = [place(lat, lon, radius_km), feet(altitude_ft)].filter(Boolean).join(", ");
+  const struck = [place(lat, lon, radius_km), level(altitude_ft)].filter(Boolean).join(", ");
   const line = (...parts) => html("p", { class: "line" }, parts);
   return html(
     "article",

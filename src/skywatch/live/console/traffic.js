@@ -1,6 +1,6 @@
 // Each aircraft's newest verdict, or its listing as having no fix.
 
-import { kmAtMost } from "./dom.js";
+import { nmAtMost } from "./dom.js";
 import { lastFix } from "./no-fix.js";
 import { Trails } from "./trails.js";
 
@@ -113,7 +113,7 @@ export function look(verdict, now) {
 
 export function describe(verdict, now) {
   const { symbol } = look(verdict, now);
-  if (symbol === "clean") return `clean to ${kmAtMost(verdict.resolution_km)}`;
+  if (symbol === "clean") return `clean to ${nmAtMost(verdict.resolution_km)}`;
   if (symbol === "no_fix" && !verdict.tracked) return `place unknown, ${lastFix(verdict, now)}`;
   return {
     suspect: "suspect",

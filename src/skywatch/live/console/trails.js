@@ -5,7 +5,6 @@ import { place } from "./dom.js";
 const STANDS_S = 10;
 const TRAIL_S = 120;
 const STEP_S = 5; // between the points that a trail keeps
-const MOST_KEPT = 2_000_000; // characters, which any browser has room for
 
 export class Trails {
   #points = new Map(); // by aircraft, oldest first
@@ -26,14 +25,13 @@ export class Trails {
     }
   }
 
-  /** The stream has only the present, so the tab keeps its trails through a reload. */
-  keepIn(storage, name) {
-    for (const point of JSON.parse(storage[name] ?? "[]")) this.add(point);
-    delete storage[name];
-    addEventListener("pagehide", () => {
-      const text = JSON.stringify([...this.all()].flat());
-      if (storage.token && text.length < MOST_KEPT) storage[name] = text;
-    });
+  /** The stream has only the present, so a new console asks for what came before `now`. */
+  async recall(api, now) {
+    const query = new URLSearchParams({ since: now - TRAIL_S, until: now + STANDS_S });
+    const { rows } = await api.request(`playback/tracks?${query}`).catch(() => ({ rows: [] }));
+    const every = [...rows, ...[...this.all()].flat()].sort((a, b) => a.time - b.time);
+    this.#points.clear();
+    for (const point of every) this.add(point);
   }
 
   newest(aircraft) {

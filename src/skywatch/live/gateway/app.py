@@ -21,6 +21,7 @@ from skywatch.live.gateway import (
     maps,
     marking,
     picture,
+    playback,
     replays,
     route,
     spells,
@@ -48,6 +49,7 @@ _ROUTED = (
     joining,
     exports,
     airspace,
+    playback,
     route,
     statistics,
 )
@@ -58,6 +60,7 @@ _READ_QUERIES = {
     exports.export,
     incidents.incidents,
     interference.interference,
+    playback.playback,
     spells.joined,
     spells.spells,
     statistics.statistics,
@@ -97,6 +100,8 @@ def make_app(gateway: Gateway) -> web.Application:
     app[airspace.CHARTS] = Charts(gateway.node.registry)
     app[statistics.QUEUE] = Queue(1)
     app[route.QUEUE] = Queue(1)
+    app[playback.QUEUE] = Queue(1)
+    app[playback.REGIONS] = {}
     app[interference.HOURS] = interference.Hours(gateway.node.store, app[maps.MAPS])
     app[area_events.REPORTS] = Queue(1)
     app[joining.JOINS] = deque()

@@ -42,9 +42,12 @@ class _Wanted(msgspec.Struct):
     aircraft: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-fA-F,]{6,700}\Z")] | None = None
     bbox: Annotated[str, msgspec.Meta(pattern=r"\A[0-9eE.,+ -]{7,100}\Z")] | None = None
     incident: str | None = None
+    area_event: str | None = None
 
 
-@routes.get("/v1/export/{kind:verdicts|alerts|tracks}.{form:csv|parquet}", allow_head=False)
+@routes.get(
+    "/v1/export/{kind:verdicts|alerts|tracks|spells|coverage}.{form:csv|parquet}", allow_head=False
+)
 async def export(request: web.Request) -> web.StreamResponse:
     gateway, kind, form = (
         request.app[GATEWAY],
@@ -60,7 +63,9 @@ async def export(request: web.Request) -> web.StreamResponse:
     with tempfile.TemporaryDirectory(prefix="skywatch-export.") as scratch:
         options |= {"dir": gateway.node.config.folder, "out": (out := Path(scratch, f"out.{form}"))}
         async with gateway.patience(EXPORT_S), queue.turn(operator):
-            await _run(kind, [f"--{name}={v}" for name, v in options.items() if v is not None])
+            await _run(
+                kind, [f"--{n.replace('_', '-')}={v}" for n, v in options.items() if v is not None]
+            )
         await gateway.operator(request)  # the token may have been revoked meanwhile
         response = web.StreamResponse(headers={"Content-Type": _KINDS[form]})
         response.content_length = out.stat().st_size
@@ -73,14 +78,19 @@ async def export(request: web.Request) -> web.StreamResponse:
 
 
 async def _check(request: web.Request, operator: str, kind: str, wanted: _Wanted) -> None:
-    if (name := wanted.incident) is not None:
-        async with request.app[GATEWAY].patience():
-            if not await request.app[INDEX].ask(lambda history: history.incident(operator, name)):
-                raise web.HTTPBadRequest(text="this operator was sent no such incident")
+    index, incident, event = request.app[INDEX], wanted.incident, wanted.area_event
+    async with request.app[GATEWAY].patience():
+        if incident and not await index.ask(lambda history: history.incident(operator, incident)):
+            raise web.HTTPBadRequest(text="this operator was sent no such incident")
+        if event and not await index.ask(lambda history: history.was_sent_event(operator, event)):
+            raise web.HTTPBadRequest(text="this operator was sent no such area event")
+    if incident or event:
         return
-    most_s = LONGEST_OF_ALL_VERDICTS_S if kind == "verdicts" and not wanted.aircraft else LONGEST_S
+    is_of_all = kind in ("verdicts", "coverage") and not wanted.aircraft
+    most_s = LONGEST_OF_ALL_VERDICTS_S if is_of_all else LONGEST_S
     if wanted.since is None or wanted.until is None or wanted.until - wanted.since > most_s:
-        reason = f"give an `incident`, or a `since` and an `until` at most {most_s:g} s apart"
+        period = f"a `since` and an `until` at most {most_s:g} s apart"
+        reason = f"give an `incident`, an `area_event`, or {period}"
         raise web.HTTPBadRequest(text=reason)
 
 

@@ -530,18 +530,41 @@ paths:
       summary: This operator's past verdicts, alerts or track points, as a file
       description: Give an `incident`, or a `since` and an `until`. A row must meet all that is given.
       parameters:
-        - { name: kind, in: path, required: true, schema: { enum: [verdicts, alerts, tracks] } }
+        - { name: kind, in: path, required: true, schema: { enum: [verdicts, alerts, tracks, spells, coverage] } }
         - { name: form, in: path, required: true, schema: { enum: [csv, parquet] } }
         - { name: since, in: query, schema: { type: number, minimum: 0, exclusiveMaximum: 10000000000 } }
         - { name: until, in: query, schema: { type: number, minimum: 0, exclusiveMaximum: 10000000000 } }
         - { name: aircraft, in: query, description: Addresses with commas, schema: { type: string } }
         - { name: bbox, in: query, description: "WEST,SOUTH,EAST,NORTH", schema: { type: string } }
         - { name: incident, in: query, schema: { type: string } }
+        - { name: area_event, in: query, schema: { type: string } }
       responses:
         "200":
           description: The file.
           content: { text/csv: {}, application/vnd.apache.parquet: {} }
         default: { $ref: "#/components/responses/Error" }
+  /v1/playback/verdicts:
+    get:
+      summary: This operator's verdicts that were issued in up to 30 s, thinned for drawing
+      description: Each aircraft has one every 5 s, or one a second during an incident.
+      parameters: *period
+      responses: &playback
+        "200":
+          description: Each aircraft's rows are in order.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Dated"
+                required: [complete, rows]
+                properties:
+                  complete: { type: boolean, description: False if more may still be issued in that time. }
+                  rows: { type: array, items: { type: object } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/playback/tracks:
+    get:
+      summary: This operator's track points that were issued in up to 150 s
+      parameters: *period
+      responses: *playback
   /v1/audit:
     get:
       summary: The marks and acks of this operator's tokens, oldest first

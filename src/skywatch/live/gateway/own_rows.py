@@ -18,21 +18,36 @@ from skywatch.live.gateway.past_regions import PastRegions
 
 
 async def verdicts(
-    history: History, extent: export.Extent, selection: Selection, operator: str, registry: Registry
+    history: History,
+    extent: export.Extent,
+    selection: Selection,
+    operator: str,
+    registry: Registry,
+    regions: PastRegions | None = None,
 ) -> AsyncIterator[pa.Table]:
     """Without `receptions`, and under the operator's limit of the time, as in `limits.py`."""
-    regions = await PastRegions.read(history.store, operator, registry.version)
+    regions = regions or await PastRegions.read(history.store, operator, registry.version)
+
+    def keep(table: pa.Table) -> Array:
+        wanted: Array = selection.has(table) & regions.ever_had(table)
+        return wanted
+
     async for log, span in _spans(history, extent, selection):
-        async for table in log.brief_verdicts(*span, selection.aircraft):
+        async for table in log.brief_verdicts(*span, selection.aircraft, keep):
             if table := await regions.own(log, table.filter(selection.has(table))):
                 limits_km = await _limits_km(log, table["tick"].to_numpy(), operator, registry)
                 yield _limited(table, table["resolution_km"].to_numpy() > limits_km)
 
 
 async def tracks(
-    history: History, extent: export.Extent, selection: Selection, operator: str, registry: Registry
+    history: History,
+    extent: export.Extent,
+    selection: Selection,
+    operator: str,
+    registry: Registry,
+    regions: PastRegions | None = None,
 ) -> AsyncIterator[pa.Table]:
-    regions = await PastRegions.read(history.store, operator, registry.version)
+    regions = regions or await PastRegions.read(history.store, operator, registry.version)
     async for log, span in _spans(history, extent, selection):
         async for table in log.tracks(*span):
             yield await regions.own(log, table.filter(selection.has(table)))

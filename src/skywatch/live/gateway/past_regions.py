@@ -56,6 +56,11 @@ class PastRegions:
         if digest not in self._regions:
             self._regions[digest] = Regions([operator])
 
+    def ever_had(self, table: pa.Table) -> Array:
+        """For each row, whether any of the operator's regions holds it."""
+        had: Array = np.any([self._has(region, table) for region in {*self._had.values()}], 0)
+        return had
+
     async def own(self, log: Past, table: pa.Table) -> pa.Table:
         """Of verdicts or track points from that shard's log."""
         inside = {region: self._has(region, table) for region in {*self._had.values()}}
