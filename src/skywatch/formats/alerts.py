@@ -96,6 +96,7 @@ class EventNews(msgspec.Struct, frozen=True, kw_only=True):
     share: float = 0.5  # of the aircraft in its area, that it strikes
     unharmed: float = 0.0  # the evidence that it has stopped, in victims that recovered there
     calm: float | None = None  # since when that has been enough
+    strays: frozenset[str] = frozenset()  # its recent incidents that may be of another attack
 
 
 class Jam(msgspec.Struct, frozen=True, kw_only=True):

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from playwright.async_api import expect
 
 from tests.live.console.browser import fly, lone, say
-from tests.live.delivery.outcomes import WEST, change, lost, verdict
+from tests.live.delivery.outcomes import EAST, WEST, change, lost, verdict
 from tests.live.delivery.test_area_events import AIRPORT, ring
 from tests.live.gateway.test_no_fix import jam
 
@@ -98,6 +98,38 @@ async def test_an_events_mark_covers_its_own_victims_however_they_change(opened)
     assert await page.title() == "Skywatch"
     await page.get_by_role("button", name="Acknowledge").click()
     await expect(page.locator("article")).to_contain_text("No more in this region since.")
+
+
+async def test_an_aircraft_that_is_sent_away_from_its_events_place_alarms_by_itself(opened):
+    rig, page = opened
+    await say(rig, *ring(12, "opened"))
+    first, second, *_ = ring(12, "updated")
+    await say(rig, replace(first, renewed=time.time()))
+    await page.goto("/#token=west")
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page).to_have_title("Skywatch")
+    await say(rig, replace(second, lat=EAST[0], lon=EAST[1], callsign="FIN7"))
+    await expect(page.locator("#news a")).to_have_text(["FIN7"])
+    card = page.locator("article", has_text="FIN7").filter(has_text="Out by")
+    await card.get_by_role("button", name="Acknowledge").click()
+    await expect(page).to_have_title("Skywatch")
+    await expect(page.locator("article")).to_have_count(1)
+
+
+async def test_a_spoof_off_an_acknowledged_drags_bearing_alarms_by_itself(opened):
+    def dragged(changes):
+        return [replace(each, true_radius_km=0.3) for each in changes]
+
+    rig, page = opened
+    await say(rig, *dragged(ring(12, "opened", at=lambda at: (at[0] + 0.02, at[1]))))
+    await page.goto("/#token=west")
+    await page.get_by_role("button", name="Acknowledge").click()
+    await expect(page).to_have_title("Skywatch")
+    alike = change(98, "opened", WEST, at=(WEST[0] + 0.01, WEST[1]))
+    stray = change(99, "opened", WEST, at=(WEST[0], WEST[1] + 0.03))
+    await say(rig, *dragged([alike, replace(stray, callsign="FIN7")]))
+    await expect(page.locator("article", has_text="Area event")).to_contain_text("2 more since")
+    await expect(page.locator("#news a")).to_have_text(["FIN7"])
 
 
 async def test_aircraft_that_join_by_losing_their_fix_are_counted(opened):

@@ -270,9 +270,11 @@ async def test_an_acknowledged_jam_is_quiet_as_more_aircraft_join(opened, sent):
     await say(rig, joined := change(99, "opened", WEST, at=sent(WEST)))
     await expect(page.locator("article")).to_contain_text("1 more since")
     assert await page.title() == "Skywatch"
-    await say(rig, replace(joined, state="updated", callsign="FIN7", renewed=time.time()))
+    await say(rig, joined := replace(joined, state="updated", callsign="FIN7", renewed=time.time()))
     await expect(page.locator("article")).to_contain_text("FIN7")
     assert await page.title() == "Skywatch"
+    await say(rig, replace(joined, lat=EAST[0], lon=EAST[1], renewed=time.time()))
+    await expect(page).to_have_title("(1) Skywatch")
 
 
 async def test_a_region_of_many_vertices_opens_on_a_slow_line(opened):

@@ -383,7 +383,6 @@ def test_a_spoof_that_outlives_its_event_stays_in_it_until_it_is_renewed(is_rene
     assert (run.events()[-1] is None) == is_renewed
 
 
-@pytest.mark.xfail(reason="event-swallows-spoof", strict=True, raises=AssertionError)
 @pytest.mark.parametrize(
     ("sent", "frozen", "claim", "own", "after_s"),
     [
@@ -410,4 +409,64 @@ def test_a_different_spoof_in_an_events_area_raises_an_alarm(sent, frozen, claim
         run.at(6)
     run.at(after_s, replace(change(99, "opened", WEST, at=claim), **own))
     run.at(after_s + 10)
-    assert run.events()[-1] is None or run.described()[0].renewal
+    *own, other = (each.latest for each in run.state.incidents())
+    assert strays_of(run) == ({other.incident} if other.area_event else set())
+    assert len({each.area_event for each in own} - {None}) == 1
+
+
+def strays_of(run):
+    (event,) = run.state.areas.events.values()
+    return event.news.strays
+
+
+MANNERS = {
+    "one place": lambda _: AIRPORT,
+    "one offset": lambda at: (at[0] + 2, at[1]),
+    "one drag": lambda at: (at[0] + 0.02, at[1]),
+}
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@pytest.mark.parametrize("manner", MANNERS)
+def test_a_later_victim_is_no_stray_until_it_is_sent_elsewhere(manner, fails_over):
+    run, sent = Run(), MANNERS[manner]
+    run.at(0, *ring(12, "opened", at=sent))
+    run.at(6)
+    run.at(30, later := change(99, "opened", WEST, at=sent(WEST)))
+    run.at(40)
+    assert None not in run.events() and not strays_of(run)
+    if fails_over:
+        run.fail_over()
+    moved = replace(later, state="updated", lat=EAST[0], lon=EAST[1])
+    run.at(41, moved)
+    run.at(46)
+    run.at(50, moved)
+    assert strays_of(run) == {later.incident}
+    assert run.state.open[later.incident].latest.renewed == BEGAN + 46
+
+
+def test_a_later_victim_that_stands_still_is_no_stray_of_an_event_that_freezes():
+    def seen(second, changes):
+        rows = [
+            verdict(int(each.aircraft, 16), (each.lat, each.lon), began=BEGAN, time=BEGAN + second)
+            for each in changes
+        ]
+        run.at(second, verdicts=rows)
+
+    run, first = Run(), ring(12, "opened", at=any_way)
+    later = change(99, "opened", WEST, at=(50.05, 5))
+    for second, changes in (0, first), (20, [later]):
+        run.at(second, *changes)
+        for after_s in range(1, 9):
+            seen(second + after_s, changes)
+    assert None not in run.events() and not strays_of(run)
+
+
+def test_an_event_whose_victims_are_all_sent_elsewhere_is_one_alarm():
+    run = Run()
+    run.at(0, *ring(12, "opened"))
+    run.at(6)
+    run.at(30, *ring(12, "updated", at=lambda _: EAST))
+    for second in range(31, 45):
+        run.at(second)
+    assert run.described()[0].renewal == "spoofs" and not strays_of(run)

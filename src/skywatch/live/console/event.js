@@ -2,7 +2,7 @@
 
 import { airspaceFacts } from "./airspace.js";
 import { facts, flightLink, html, link, nm, problem, quiet, utc, within } from "./dom.js";
-import { alone, circleOf, isSeen, phaseOf, titleOf } from "./items.js";
+import { alone, circleOf, isSeen, isStray, phaseOf, titleOf } from "./items.js";
 import { aircraftIn, badge, kindsIn, lastSeen, newcomers, outcome, target } from "./list.js";
 import { spanOf } from "./map.js";
 import { markButtons, markNote } from "./marking.js";
@@ -54,7 +54,8 @@ export class EventPage {
     const jammed = new Set(this.page.value?.no_fix_aircraft);
     const save = () => app.save(`${this.path}.geojson`, `${id}.geojson`);
     const source = circleOf(event, "source");
-    const covered = (incident) => ({ ...incident, mark: incident.mark ?? event.mark });
+    const covered = (each) =>
+      isStray(each, event) ? { ...each, stray: true } : { ...each, mark: each.mark ?? event.mark };
     return html(
       "section",
       { class: "page", id: "event" },
@@ -103,7 +104,7 @@ function row(incident) {
     "li",
     { key: incident.incident },
     flightLink(incident),
-    html("span", {}, worst && `${nm(worst)} out or more`),
+    html("span", {}, worst && `${nm(worst)} out or more`, incident.stray && " (may be another attack)"),
     badge(alone(incident)),
   );
 }

@@ -41,6 +41,8 @@ export function circleOf(event, name) {
   return lat == null ? null : { lat, lon, radius_km };
 }
 
+export const isStray = ({ incident }, event) => Boolean(event?.strays?.includes(incident));
+
 /** Items as {key, event or gap, incidents}: those that need a person first, then the newest. */
 export function itemsOf(incidents, events, gaps = []) {
   const items = new Map(gaps.map((gap) => [gap.gap, { key: gap.gap, gap, incidents: [] }]));
@@ -49,6 +51,8 @@ export function itemsOf(incidents, events, gaps = []) {
   }
   for (let incident of incidents) {
     let event = events.get(incident.area_event);
+    // An event's mark does not cover what may be another attack, which has a card until it is marked.
+    if (event?.mark && !incident.mark && isStray(incident, event)) event = undefined;
     // An aircraft that stays spoofed must not hide in an event that is over, whose mark it keeps.
     if (event?.state === "ended" && lastSuspect(incident) > event.issued) {
       if (event.mark && !incident.mark) incident = { ...incident, mark: event.mark, lapsed_mark: null };

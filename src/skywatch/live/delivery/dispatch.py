@@ -67,14 +67,15 @@ class Dispatcher(msgspec.Struct):
 
     def move(self, events: Mapping[str, str | None], now: float) -> list[Delivery]:
         """Put these open incidents into these area events, if they are not there yet."""
-        deliveries = []
-        for name, event in events.items():
-            if (latest := self.open[name].latest).area_event != event:
-                alert = replace(latest, state="updated", issued=max(now, latest.issued))
-                deliveries.append(
-                    self._send(replace(alert, area_event=event), self.open[name].operators)
-                )
-        return deliveries
+        return [
+            self._repeat(name, now, area_event=event)
+            for name, event in events.items()
+            if self.open[name].latest.area_event != event
+        ]
+
+    def renew(self, names: Iterable[str], now: float) -> list[Delivery]:
+        """Make the marks on these incidents lapse, if they are open."""
+        return [self._repeat(name, now, renewed=now) for name in names if name in self.open]
 
     def save(self, spells: Iterable[Spell], time: float) -> None:
         """Take in the spells of a step that this dispatcher or an earlier one made."""
@@ -115,7 +116,14 @@ class Dispatcher(msgspec.Struct):
         for change in outcome.incidents:
             is_new = change.incident not in self.open
             if change.incident not in self.closed and is_new == (change.state == "opened"):
-                yield Alert.of(change, None)
+                renewed = None if is_new else self.open[change.incident].latest.renewed
+                renewed = max(filter(None, (renewed, change.renewed)), default=None)
+                yield replace(Alert.of(change, None), renewed=renewed)
+
+    def _repeat(self, name: str, now: float, **changes: object) -> Delivery:
+        latest = self.open[name].latest
+        alert = replace(latest, state="updated", issued=max(now, latest.issued), **changes)
+        return self._send(alert, self.open[name].operators)
 
     def _audience(self, alert: Alert, audiences: dict[str, set[str]]) -> Iterable[str]:
         if alert.state == "opened":

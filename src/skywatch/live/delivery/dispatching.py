@@ -19,6 +19,7 @@ from skywatch.formats.steps import Position, Step
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.scene import Scene
 from skywatch.live.delivery.spells import Spells
+from skywatch.live.delivery.strays import DOUBTED_S
 from skywatch.live.delivery.traffic import STALLED_S, Traffic
 from skywatch.live.delivery.watch import Watch
 
@@ -39,7 +40,12 @@ class Dispatching:
         self._grouped = self._looked = -math.inf
         for name, incident in (state.closed | state.open).items():
             if each := self.spells.of_incident(name):
-                each.alert = incident.worst if name in state.closed else incident.latest
+                each.take_alert(incident.opened)
+                each.take_alert(incident.worst if name in state.closed else incident.latest)
+                event = state.areas.going_on(each.spell.area_event)
+                if each.claims and event:  # it was no stray then, or it is saved as one
+                    decided = incident.opened.issued + 2 * DOUBTED_S
+                    each.claims.is_shown_alike = event.summary.issued > decided
 
     def take(self, outcome: Outcome, routes: Routes | None = None) -> None:
         """Each shard's outcomes must come in order. Without routes, alerts go to nobody."""
@@ -120,11 +126,13 @@ class Dispatching:
         return name if name and (alert.renewed or 0.0) <= ended else None
 
     def _tell_joined(self) -> None:
-        """Send an alert for each open incident whose event has changed."""
+        """Send an alert for each open incident whose event has changed, or that has strayed."""
         joined, self.watch.joined = self.watch.joined, []
         latest = (self.state.open.get(each.incident or "") for each in joined)
         events = {each.opened.incident: self._event_of(each.latest) for each in latest if each}
         self._deliver(self.state.move(events, self._now))
+        strayed, self.watch.strayed = self.watch.strayed, []
+        self._deliver(self.state.renew(strayed, self._now))
 
     def _deliver(self, deliveries: list[Delivery]) -> None:
         self.deliveries += deliveries

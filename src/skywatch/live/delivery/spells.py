@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any, Final, Literal
 
 import numpy as np
+from msgspec.structs import replace
 
 from skywatch.base.jit import Array
 from skywatch.core.engine.callsigns import callsign_of
@@ -22,6 +23,7 @@ from skywatch.formats.alerts import Alert
 from skywatch.formats.reports import Place
 from skywatch.formats.routes import NOBODY, Recipients, Routes
 from skywatch.formats.spells import Effect, Spell
+from skywatch.live.delivery.claims import Claims
 
 UNHEARD_S: Final = 90.0
 """A spell of which nothing is heard for this long ends. A suspect has an alert each minute."""
@@ -35,7 +37,8 @@ _OF_WITNESSES, _MESSAGES = 0.75, 2 * CLEARING_S  # must be heard, and not suspec
 _FRESH_S, _VAGUEST_KM = 60.0, 100.0  # of a place that still says where its aircraft is
 _POINT = ["aircraft", "time", "lat", "lon", "radius_m", "altitude_m"]
 _callsign_of = functools.lru_cache(4096)(callsign_of)
-_VERDICT = ["head", "incident", "time", "verdict", "witnesses", "lat", "lon", "revision", "late"]
+_VERDICT = ["head", "incident", "time", "verdict", "witnesses", "revision", "late"]
+_VERDICT += ["lat", "lon", "true_lat", "true_lon", "true_radius_km"]
 
 
 @dataclass(slots=True)
@@ -52,11 +55,16 @@ class Followed:
     is_repeated: bool = False  # it has had such a spell before, and no event explained that
     promised: str | None = None  # the event that its alert named, which it is about to join
     alert: Alert | None = None  # the newest that found it suspect
+    claims: Claims | None = None
     witnesses: float = 0.0  # of its suspect messages, on average
     acquittals: int = 0  # messages since the last of those, which about as many heard
     cleared: Place | None = None  # the first clean one
     silent_until: float = 0.0  # the end of a silence between that and the last suspect one
     is_over: bool = False  # its aircraft has been found sound since
+
+    def take_alert(self, alert: Alert) -> None:
+        self.alert, self.claims = alert, self.claims or Claims(self.spell.since, alert)
+        self.claims.take(alert)
 
 
 class Spells:
@@ -85,7 +93,8 @@ class Spells:
             if told.last and told.last.time >= each.spell.since:
                 each.spell.was_at(told.last)
         if alert.state != "closed":
-            each.alert, each.heard = alert, told.heard
+            each.heard = told.heard
+            each.take_alert(alert)
         return each
 
     def take(self, outcome: Outcome, routes: Routes | None) -> None:
@@ -218,20 +227,22 @@ class Spells:
 
     def _take_verdicts(self, verdicts: Array) -> None:
         rows = verdicts[verdicts["incident"] != 0][_VERDICT].tolist()
-        for head, began, time, verdict, witnesses, lat, lon, revision, is_late in rows:
+        for head, began, time, verdict, witnesses, revision, is_late, *places in rows:
             if not (each := self.of_incident(incident_id(head & 0xFFFFFF, began))):
                 continue
             if verdict == Verdict.SUSPECT:
                 each = self._suspected(each, round(time, 3))
                 usual = each.witnesses or witnesses
                 each.witnesses = usual + (witnesses - usual) / _MESSAGES
+                if each.claims and each.claims.wants(time):
+                    each.claims.take_verdict(time, *places)
             elif not (revision or is_late or each.is_over):
                 if not each.cleared and time > each.heard_at + QUIET_S:
                     each.silent_until = time
                 each.heard_at = max(each.heard_at, time)
                 each.acquittals += witnesses >= max(_OF_WITNESSES * each.witnesses, 2)
                 if verdict == Verdict.CLEAN and not each.cleared:
-                    each.cleared = _place(time, lat, lon, 0.0, math.nan)
+                    each.cleared = _place(time, places[0], places[1], 0.0, math.nan)
                 if _has_recovered(each, time if verdict == Verdict.CLEAN else 0.0):
                     each.spell.ending, each.is_over = _ending(each), True
                     if each.cleared and not each.silent_until:
@@ -249,6 +260,7 @@ class Spells:
             spell.heard, spell.seen_to_begin, spell.witnessed = each.heard, True, True
             each = self._begin(spell)
             each.alert = alert
+            each.claims = alert and Claims(time, replace(alert, lat=None, lon=None))
         spell.last_seen, spell.ending, each.heard_at = time, None, max(each.heard_at, time)
         each.acquittals, each.cleared, each.silent_until = 0, None, 0.0
         return each

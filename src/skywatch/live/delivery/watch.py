@@ -22,6 +22,7 @@ from skywatch.live.delivery.scene import Scene
 from skywatch.live.delivery.source import Region
 from skywatch.live.delivery.spells import Followed
 from skywatch.live.delivery.stories import Story, falsehood
+from skywatch.live.delivery.strays import find_strays
 
 _RETELL_S = 5.0  # an event that goes on unchanged is saved this often
 _GLANCED = 32  # of an event's members, to judge a newcomer by
@@ -37,6 +38,7 @@ class Watch:
         self.news: list[EventNews] = []
         self.notices: list[Notice] = []
         self.joined: list[Spell] = []  # whose event has changed
+        self.strayed: list[str] = []  # incidents that have been sent elsewhere than their event's
         self.footprints = Footprints()
         self._scene: Scene | None = None  # the last that was grouped
         self._crossings: dict[str, Crossings] = {}
@@ -71,7 +73,7 @@ class Watch:
         """Every shard has judged what was sent by `judged`."""
         self._merge(scene, now)
         for source in self._sources(scene):
-            self._read(scene, source, now)
+            self._read(scene, self._with_strays(scene, source, now), now)
             name = source.name
             if (event := self._areas.events[name]).is_over(judged, self._is_cleared(scene, source)):
                 self._end(name, now)
@@ -172,7 +174,8 @@ class Watch:
             gained, told = other.aircraft, other.summary
             changes["spoofed_from"] = min(summary.spoofed_from, told.spoofed_from)
             changes["incident_count"] = summary.incident_count + told.incident_count
-            news = replace(news, operators=news.operators | other.news.operators)
+            operators, strays = other.news.operators, other.news.strays
+            news = replace(news, operators=news.operators | operators, strays=news.strays | strays)
             renewal = "grew" if other.told else None  # its mark was not made for the other
         members = np.union1d(source.members, rows)
         if len(members) and self._areas.events[summary.area_event].told is None and not heir_of:
@@ -205,6 +208,27 @@ class Watch:
                 self._end(source.name, now)
                 self._merge(scene, now)
                 return
+
+    def _with_strays(self, scene: Scene, source: Source, now: float) -> Source:
+        """If most of its victims stray at once, it is the source that has changed its manner."""
+        news, followed = source.news, [scene.followed[row] for row in source.members.tolist()]
+        members = [(each.spell, each.claims) for each in followed if each.claims]
+        for spell, claims in members:
+            claims.is_stray = spell.incident in news.strays
+        found = find_strays([each for _, each in members], news.marked_at.time + BURST_S, now)
+        if not found:
+            return source
+        doubted = [each for _, each in members if each.doubted and each.is_undecided(now)]
+        going_on = sum(not spell.ending for spell, _ in members)
+        if len(found) + len(doubted) > max(going_on / 2, grouping.FEWEST):
+            for _, claims in members:
+                claims.doubted = None
+            news = replace(news, marked_at=replace(news.marked_at, time=now))
+            return source._replace(news=self._tell(news, self._renewed(source.name, "spoofs", now)))
+        strays = {members[row][0].incident or "": members[row][1] for row in found}
+        self.strayed += [name for name, claims in strays.items() if claims.has_leapt]
+        kept = frozenset(filter(self._story, news.strays.union(strays)))
+        return source._replace(news=self._tell(replace(news, strays=kept), {}))
 
     def _read(self, scene: Scene, source: Source, now: float, is_last: bool = False) -> None:
         """Bring an event up to date. If only its time has moved on, that is saved seldom."""

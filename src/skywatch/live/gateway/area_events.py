@@ -119,10 +119,12 @@ async def _find(
 def _marked(gateway: Gateway, operator: str, event: AreaEvent) -> dict[str, Any]:
     state, name = gateway.alerts.state, event.area_event
     going_on = state.areas.going_on(name)
+    strays = state.areas.events[name].news.strays if name in state.areas.events else ()
+    found = {each: state.find(each) for each in strays}
     return asdict(event) | {
         **gateway.marks.told(operator, name, event.renewed),
         "announced": not going_on or operator in (going_on.told or ()),
-        "strays": [],
+        "strays": sorted(n for n, each in found.items() if each and operator in each.operators),
     }
 
 

@@ -882,7 +882,7 @@ components:
         renewal: { enum: [grew, moved, resumed, spoofs, jams, null], description: Why it was last renewed. }
         spoofed_count: { type: [integer, "null"] }
         renewed: { type: [number, "null"], description: A mark from before this has lapsed. }
-        strays: { type: array, items: { type: string }, description: Always empty. }
+        strays: { type: array, items: { type: string }, description: "Its current incidents that may be of another attack, which its mark does not cover. Not in notices." }
         announced: { type: boolean, description: Its notice of opening has been sent. Not in notices. }
         state: { enum: [opened, ended] }
         issued: { type: number }
