@@ -1,8 +1,6 @@
 # A new spoof vanished under an acknowledged event
 
-**Open** again, since [events were rebuilt on spells](../spells-and-events.md). One attack may now have several manners, so the rules below that kept a different spoof out were deleted. An independent review of the tests showed that a lone spoof in an event's area often joins it with no new alarm. It still has its own incident and alerts. `test_a_different_spoof_in_an_events_area_raises_an_alarm` in tests/live/delivery/test_area_events.py is expected to fail in seven cases, of which d751e578 had a passing test for six. A member that is later sent elsewhere does not alarm by itself either.
-
-It was first found by an independent test of the console in a browser.
+Found by an independent test of the console in a browser.
 
 **How it showed.** 25 s after a jam ended, an aircraft there was spoofed to another place. It had no card, and
 was listed as sent to a point 750 km from its claim.
@@ -48,4 +46,32 @@ Such an aircraft has the same alerts as one of the event's own, and no answer su
 **Tests.** `test_a_new_spoof_where_a_jam_was_acknowledged_has_its_own_card` in tests/live/console/test_truth.py. In tests/live/delivery/test_area_events.py,
 `test_an_event_does_not_speak_for_another_spoof`, and for the limit `test_a_newcomer_that_is_sent_to_the_events_place_is_taken_for_its_victim`.
 
-[Events were rebuilt on spells](../spells-and-events.md), and manners and strays went. A lone spoof now joins by the odds of its false place or bearing, and stays out of an event that only jams. One on the event's bearing and within four times its offset joins, as does one whose claim is not decoded yet. Among 20 unrelated attacks a minute, 20 of 188 joined a jam's event, and none of 198 formed one by themselves.
+## It came back
+
+[Events were rebuilt on spells](../spells-and-events.md), and manners and strays were deleted, since one attack may have several manners and `strays` had flickered. An independent review of the tests showed that a lone spoof in an event's area then often joined it with no alarm, in seven staged cases. A member that was sent elsewhere was silent too.
+
+**Fourth fix: joining and being covered are two questions.** A spell joins by odds, where a miss costs a wrong count. The mark covers it only on evidence, since a miss there hides an attack. `strays.py` compares each member with those that a person has had the chance to see. One that is not like 15% of them for 4 s is a stray, and that is saved.
+
+| why the old strays were wrong | now |
+| --- | --- |
+| They were decided afresh on each request, so alarms came and went. | A stray is saved, and stays one. |
+| Only alerts were read, which come once a minute. A frozen aircraft looked like any other until its second. | The dispatcher follows each suspect's verdicts, so it sees a claim stand still or leap within a second. |
+| A drag's size was guessed from its rate. | A member's manner is the whole line of offsets that it has had. |
+| A stray had no card. | It has one until it is marked. |
+
+| rejected | why |
+| --- | --- |
+| Keep out all that is not shown alike | A source with no one manner would lose its later victims from its counts and its report. |
+| Lapse the event's mark | The alarm would not name the aircraft, and would sound again for the next. It is done only when most members change at once. |
+
+Six attacks of 75 to 188 alerted aircraft, two of them with useless clocks, each amid 25 unrelated attacks a minute, on one seed:
+
+| | |
+| --- | --- |
+| unrelated incidents that stayed out; that joined and alarmed; that joined and were covered | 280; 45; 8 |
+| the attacks' own that alarmed as strays | 2 of 581 |
+| in 49 worlds with physical sources, victims that alarmed as strays | 6 of 938 |
+
+Six of the eight were small offsets that could not be told from the event's own drag or 3 km jump. The other two were jumps of 50 and 100 km with no clocks to place them, amid jumps of 100 km. That is the limit above.
+
+**Tests.** `test_a_different_spoof_in_an_events_area_raises_an_alarm` and the three after it. In tests/live/console/test_jamming.py, the two that end in `alarms_by_itself`.

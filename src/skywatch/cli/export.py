@@ -186,8 +186,11 @@ def spells(config: Config, out: Path, wanted: Wanted, operator: str | None) -> N
                 require_operator(registry, operator)
             last = await last_step(config, store)
             found = await episodes.find(store, wanted.episodes, last)
-            steps = steps_from(store, ALWAYS.since, last)
-            every = whole_spells([spell async for step in steps for spell in spells_in(step)])
+            versions, time = [], 0.0
+            async for step in steps_from(store, ALWAYS.since, last):
+                versions += spells_in(step)
+                time = step.time
+            every = [each.as_of(time) for each in whole_spells(versions)]
         table = spell_table(
             each
             for each in every

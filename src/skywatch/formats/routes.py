@@ -53,3 +53,4 @@ class Routes(msgspec.Struct, frozen=True):
     no_fix: Recipients = NOBODY
     tracks: Recipients = NOBODY
     degraded: Recipients = NOBODY
+    belated: Recipients = NOBODY

@@ -12,6 +12,9 @@ from skywatch.formats.reports import Flight, Place
 
 Effect: TypeAlias = Literal["spoofed", "no_fix", "degraded"]
 
+LAPSES_S: Final = 240.0
+"""A spell that goes on is saved each minute. A dispatcher of the last release forgets it."""
+
 _FASTEST_KM_S: Final = 0.3
 _PLACES_START_S: Final = 120.0  # a position from later than this does not say where it was struck
 _PLACES_END_S: Final = 5.0
@@ -77,6 +80,13 @@ class Spell(msgspec.Struct, array_like=True):
     def until(self) -> float | None:
         return self.last_seen if self.ending else None
 
+    def has_lapsed(self, now: float) -> bool:
+        """Whether it must count as unheard, though no version has ended it."""
+        return not self.ending and self.last_seen < now - LAPSES_S
+
+    def as_of(self, now: float) -> Self:
+        return replace(self, ending="unheard") if self.has_lapsed(now) else self
+
     def after(self, earlier: Self) -> Self:
         """This version, with whatever only the earlier one knew."""
         whole = replace(
@@ -100,9 +110,13 @@ class Spell(msgspec.Struct, array_like=True):
         """Take in a true position. One near the start also says where it was struck."""
         if not self.last or place.time >= self.last.time:
             self.last = place
+        self.began_near(place)
+        self.flew_at(place.altitude_ft)
+
+    def began_near(self, place: Place) -> None:
+        """Take in a true position, which says where it was struck if it is from near that time."""
         if abs(place.time - self.since) <= _PLACES_START_S:
             self._began_at(_as_of(place, self.since))
-        self.flew_at(place.altitude_ft)
 
     def ended_at(self, place: Place) -> None:
         """Take in a true position from soon after the end."""

@@ -9,13 +9,15 @@ from skywatch.formats.reports import Flight
 from skywatch.formats.spells import Spell
 from skywatch.formats.steps import Step
 
+_QUIET_S = 5.0  # the last release saved a flight once it had been quiet for this long
+
 
 def spells_in(step: Step[Any]) -> list[Spell]:
     """The versions of spells that any release's step holds."""
     if step.spells is not None:
         return step.spells
     jammed = [(f, each.area_event) for each in step.accounts for f in each.flights if f.no_fix]
-    return [*map(_spoofed, step.deliveries), *(_without_fix(*each) for each in jammed)]
+    return [*map(_spoofed, step.deliveries), *(_without_fix(*each, step.time) for each in jammed)]
 
 
 def _spoofed(delivery: Delivery) -> Spell:
@@ -26,9 +28,10 @@ def _spoofed(delivery: Delivery) -> Spell:
     return Spell.of(dated, delivery.seqs)
 
 
-def _without_fix(flight: Flight, event: str) -> Spell:
-    """Whether it recovered was not saved."""
-    spell = Spell(flight.aircraft, "no_fix", flight.since, flight.until, "unheard", flight.callsign)
+def _without_fix(flight: Flight, event: str, saved: float) -> Spell:
+    """Whether it recovered was not saved. One that was still heard goes on, until it lapses."""
+    spell = Spell(flight.aircraft, "no_fix", flight.since, flight.until, None, flight.callsign)
+    spell.ending = "unheard" if flight.until < saved - _QUIET_S else None
     spell.area_event, spell.operators, spell.levels_ft = event, flight.operators, flight.levels_ft
     for place in filter(None, (flight.first, flight.last)):
         spell.was_at(place)

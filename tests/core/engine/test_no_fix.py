@@ -20,7 +20,6 @@ from tests.core.intake.streams import START, real_capture
 from tests.core.intake.test_fixes import ALL_CALL, BLANK, NAME, NO_FIX, PLACED, VELOCITY, feed, long
 
 MODEL = Model.blank(make_sites(list("abcde"), [50.13, 50.2, 50.3, 50.1, 0], [8.37] * 4 + [0], 100))
-IN_BACKLOG = "jam-in-backlog-unlisted"
 
 
 def listings(frames, connections=1):
@@ -122,13 +121,3 @@ def test_a_share_of_the_aircraft_carries_on_alike_from_a_snapshot():
         assert agree(stored, other.tick(batch.only(odd), model, now, now)[0], odd)
         rows.append(outcome.no_fix)
     assert join(rows)["regained"].sum() > 40
-
-
-@pytest.mark.parametrize(
-    "stalled", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason=IN_BACKLOG))]
-)
-def test_a_lost_fix_is_listed_even_if_it_comes_in_a_backlog(stalled):
-    frames = feed(*by([0, 1, 2], (PLACED, 0, 25), (NO_FIX, 25, 45), (PLACED, 45, 80)))
-    times = frames["server_time"]
-    times[stalled & (times > START + 20) & (times < START + 65)] = START + 65
-    assert listings(frames)

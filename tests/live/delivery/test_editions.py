@@ -7,10 +7,12 @@ from msgspec.structs import replace
 from skywatch.base import edition
 from skywatch.formats.alerts import Notice
 from skywatch.formats.reports import Account, Flight, Footprint
+from skywatch.formats.spells import LAPSES_S
 from skywatch.formats.steps import Position, Step, decode_step, encode_step
 from skywatch.live.delivery import steps
 from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.gateway.history import AlertTables
+from skywatch.live.gateway.searches import SpellSearch
 from skywatch.storage.log import Entry
 from tests.live.delivery.airspace import Airspace, Disc
 from tests.live.delivery.outcomes import EAST, WEST
@@ -89,13 +91,26 @@ def test_a_merged_events_flights_go_to_its_heir_which_keeps_the_larger_footprint
     assert heir.footprint == accounts[1].footprint
 
 
-@pytest.mark.parametrize(
-    "goes_back",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="rollback-leaves-spells")),
-    ],
-)
+def indexed(entries):
+    tables = AlertTables(":memory:")
+    for number, data in enumerate(entries, 1):
+        tables.add([Entry(number=number, epoch=1, data=data)])
+    tables.audit()
+    return tables
+
+
+def test_a_jam_that_goes_on_under_the_last_release_is_not_called_unheard(monkeypatch):
+    monkeypatch.setattr(edition, "in_force", 2)
+    sky = Airspace(200, 500)
+    sky.discs.append(Disc(0, 100))
+    sky.stuck[:] = True
+    sky.run(150)
+    entries = [as_the_last_release_saves(steps.encode(each, sky.state, 1)) for each in sky.steps]
+    found, _ = indexed(entries).spells("west", SpellSearch())
+    assert len(found) > 20 and not any(each.ending for each in found)
+
+
+@pytest.mark.parametrize("goes_back", [False, True])
 def test_every_spell_ends_though_the_last_release_took_a_turn(monkeypatch, goes_back):
     monkeypatch.setattr(edition, "in_force", 2)
     monkeypatch.setattr(steps, "CHECKPOINT_STEPS", 1)
@@ -113,6 +128,10 @@ def test_every_spell_ends_though_the_last_release_took_a_turn(monkeypatch, goes_
 
     simulate(take_over, 0)
     sky.discs.clear()
-    sky.run(200)
-    endings = {each.key: each.ending for step in sky.steps for each in step.spells}
-    assert endings and all(endings.values())
+    stopped = sky.now
+    sky.run(LAPSES_S + 5)
+    tables = indexed(encode_step(each) for each in sky.steps)
+    served = [each.until for each in tables.spells("west", SpellSearch())[0]]
+    exported = [each.as_of(sky.now).until for each in sky.spells]
+    assert served and sorted(served) == sorted(exported) and max(served) <= stopped + 2
+    assert tables.spells("west", SpellSearch(since=stopped + 3)) == ([], None)

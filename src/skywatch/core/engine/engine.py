@@ -29,6 +29,7 @@ from skywatch.core.engine.sequencing.records import MAX_COPIES
 from skywatch.core.engine.sequencing.redating import pick_for_couplings
 from skywatch.core.engine.snapshot import Keep, Snapshot
 from skywatch.core.engine.sorting import by_aircraft
+from skywatch.core.engine.tracking.belated import runs_in
 from skywatch.core.engine.tracking.tracker import Tracker
 from skywatch.core.engine.visit import visit
 from skywatch.core.intake.records import Batch
@@ -88,7 +89,8 @@ class Engine:
         if len(no_fix) or len(tracks):
             training = training._replace(sightings=sightings_in(no_fix, tracks))
         outcome = replace(outcome, no_fix=no_fix, degraded=degraded, fixed=fixed, tracks=tracks)
-        return outcome, training
+        belated = runs_in(batch, tick.now, self._feeds, tick.sites, self._tracker.followed.rows)
+        return replace(outcome, belated=belated), training
 
     def owed_looks(self) -> Array:
         """The OWED spans, once a second look at them is worth taking."""

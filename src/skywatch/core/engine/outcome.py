@@ -111,6 +111,32 @@ class NoFix(Row):
 NO_FIX = dtype_of(NoFix)
 
 
+class Belated(Row):
+    """A run of frames with no fix, or a poor one, that came too late to be listed."""
+
+    since: Float64
+    until: Float64
+    fix_time: Float64  # when it was at `route_lat` and `route_lon`; 0 if it has never been placed
+    callsign: UInt64
+    aircraft: UInt32
+    site: UInt32  # of the one receiver that heard these
+    altitude_m: Float32  # NaN if they give none
+    route_lat: Float32
+    route_lon: Float32
+    route_true_lat: Float32  # that site, so never publish it
+    route_true_lon: Float32
+    connection: UInt16
+    weight: UInt8  # as evidence
+    degraded: bool
+    dated: bool  # else its times are those of its arrival
+    seen_to_begin: bool  # that receiver heard it sound just before
+    regained: bool  # and just after
+    unopposed: bool  # two receivers have heard it, and no prompt one is known to have done then
+
+
+BELATED = dtype_of(Belated)
+
+
 class Fixed(Row):
     """An aircraft that has a fix. A few without one mean little until these are counted too."""
 
@@ -186,6 +212,7 @@ class Outcome(msgspec.Struct, frozen=True):
     fixed: Array = np.zeros(0, FIXED)
     tracks: Array = np.zeros(0, TRACK_POINT)
     degraded: Array = np.zeros(0, NO_FIX)  # aircraft whose own figures say that their fix is poor
+    belated: Array = np.zeros(0, BELATED)
 
 
 def with_verdicts(outcome: Outcome, rows: Array) -> Outcome:

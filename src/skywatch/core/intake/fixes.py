@@ -92,6 +92,14 @@ def is_unplaced(table: Array, frame: Record, is_witness: bool, keeps_nacp: bool)
 
 
 @inner
+def is_aloft(table: Array, frame: Record, is_witness: bool) -> bool:
+    """Whether it is ADS-B of an aircraft in flight. Call this after `is_unplaced`."""
+    if frame.length != 14 or not is_squitter(frame.data) or is_marker(frame.clock):
+        return False
+    return bool(_row_for(table, frame, is_witness).whereabouts == _ALOFT)
+
+
+@inner
 def _is_nacp_wanted(fix: Record, frame: Record) -> bool:
     grade, second = grade_of_nacp(big_endian(frame.data, 4, 11)), int(frame.server_time)
     if grade == UNGRADED:

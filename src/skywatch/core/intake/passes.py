@@ -47,8 +47,10 @@ TOLD = np.dtype(
 )
 _PASSING, _OTHER, _POSITION, _IDENTIFICATION = range(4)
 """Most frames are `_PASSING`: other frames from the middle of a flush, which are only counted."""
+_BY_COUNTER = 2
+"""In `unplaced`: a burst hides how long ago the last position was sent, so its counter tells."""
 NOTE = np.dtype(
-    [("epoch", "i4"), ("place", "i4"), ("kind", "u1"), ("flags", "u1"), ("unplaced", "?")],
+    [("epoch", "i4"), ("place", "i4"), ("kind", "u1"), ("flags", "u1"), ("unplaced", "u1")],
     align=True,
 )
 """What the first pass over the frames tells the second."""
@@ -70,7 +72,10 @@ def classify(
             fixes.note_position(known, frame, is_witness)
             continue
         note.unplaced = fixes.is_unplaced(known, frame, is_witness, keeps_nacp)
-        unplaced += note.unplaced
+        live = fed[frame.receiver].live if frame.receiver < len(fed) else 0.0
+        if not note.unplaced and 0.0 < live < frame.server_time - lag.LIVE_S:
+            note.unplaced = _BY_COUNTER * fixes.is_aloft(known, frame, is_witness)
+        unplaced += note.unplaced > 0
         if frame.length == 14 and is_identification(frame.data):
             note.kind, identifications = _IDENTIFICATION, identifications + 1
         elif 0 < row < len(frames) - 1 and not note.unplaced:
@@ -127,9 +132,10 @@ def follow_feeds(frames: Array, notes: Array, feeds: Array, radios: Array, table
             note.flags = _meter(frame, feed, table, reading_s if note.kind == _POSITION else -1.0)
         if note.unplaced:
             sighting = _sighting_of(frame, feed, table)
-            note.unplaced = sighting.key != 0 and floods.admit_unplaced(
-                feed.seen, sighting, frame.server_time
-            )
+            is_quiet = reading_s > 0 and not reading_s <= sighting.reading_s + fixes.UNPLACED_S
+            is_wanted = sighting.key != 0 and (is_quiet or note.unplaced != _BY_COUNTER)
+            if not (is_wanted and floods.admit_unplaced(feed.seen, sighting, frame.server_time)):
+                note.unplaced = 0
 
 
 @inner
@@ -235,7 +241,7 @@ def pick(
             else:
                 is_backlog = flags & BACKLOG != 0
                 spans.extend_span(feed.pace, feed.batch, frame.server_time, lag_s, is_backlog)
-        if note.unplaced:
+        if note.unplaced and (note.unplaced != _BY_COUNTER or flags & BACKLOG):
             _copy(frame, lag_s, flags, unplaced[kept])
             if frame.length == 7:  # what follows it may be left from another frame
                 unplaced[kept].body = big_endian(frame.data, 4, 7) << 32

@@ -45,7 +45,9 @@ class Claims:
     def take_verdict(self, time: float, *places: float) -> None:
         """Takes a suspect verdict's `lat`, `lon`, `true_lat`, `true_lon` and `true_radius_km`."""
         names = "lat", "lon", "true_lat", "true_lon", "true_radius_km"
-        told = {name: None if math.isnan(at) else at for name, at in zip(names, places, strict=True)}
+        told = {
+            name: None if math.isnan(at) else at for name, at in zip(names, places, strict=True)
+        }
         self.take(replace(self.newest, time=time, **told))
 
     def take(self, alert: Alert) -> None:

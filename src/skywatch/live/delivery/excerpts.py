@@ -89,7 +89,9 @@ class Excerpt(msgspec.Struct, array_like=True):
 
 def size_of(outcome: Outcome) -> int:
     tables = outcome.verdicts, outcome.receptions, outcome.lost, outcome.no_fix, outcome.fixed
-    return sum(table.nbytes for table in (*tables, outcome.tracks, outcome.degraded))
+    return sum(
+        table.nbytes for table in (*tables, outcome.tracks, outcome.degraded, outcome.belated)
+    )
 
 
 def _shares(tick: SavedTick, operators: set[str]) -> tuple[Outcome, Routes] | None:
@@ -97,7 +99,8 @@ def _shares(tick: SavedTick, operators: set[str]) -> tuple[Outcome, Routes] | No
     if any(
         s.stop - s.start > most and name in operators for name, s in tick.routes.verdicts.spans()
     ):
-        return _for_gateways(tick.outcome), replace(tick.routes, incidents=NOBODY, degraded=NOBODY)
+        routes = replace(tick.routes, incidents=NOBODY, degraded=NOBODY, belated=NOBODY)
+        return _for_gateways(tick.outcome), routes
     rows, verdicts = _sent_to(tick.routes.verdicts, operators)
     gone, lost = _sent_to(tick.routes.lost, operators)
     listed, no_fix = _sent_to(tick.routes.no_fix, operators)
@@ -115,7 +118,8 @@ def _shares(tick: SavedTick, operators: set[str]) -> tuple[Outcome, Routes] | No
 
 
 def _for_gateways(outcome: Outcome) -> Outcome:
-    return replace(outcome, incidents=[], fixed=outcome.fixed[:0], degraded=outcome.degraded[:0])
+    unwanted = {name: getattr(outcome, name)[:0] for name in ("fixed", "degraded", "belated")}
+    return replace(outcome, incidents=[], **unwanted)
 
 
 def _sent_to(recipients: Recipients, operators: set[str]) -> tuple[Array, Recipients]:
@@ -131,7 +135,7 @@ def _sent_to(recipients: Recipients, operators: set[str]) -> tuple[Array, Recipi
 def _incidents(tick: SavedTick) -> tuple[Outcome, Routes] | None:
     outcome, recipients = tick.outcome, tick.routes.verdicts
     named = outcome.verdicts["incident"] != 0
-    tables = outcome.no_fix, outcome.degraded, outcome.fixed, outcome.tracks
+    tables = outcome.no_fix, outcome.degraded, outcome.belated, outcome.fixed, outcome.tracks
     if not (outcome.incidents or named.any() or any(map(len, tables))):
         return None
     verdicts = outcome.verdicts.take(np.flatnonzero(named))

@@ -141,6 +141,18 @@ def source_of(scene: Scene, crowd: Array, sources: Iterable[Source]) -> Source |
     return None
 
 
+def past_source_of(scene: Scene, crowd: Array, ended: Iterable[Source]) -> Source | None:
+    """Returns the event that has ended, if a backlog has only now brought this crowd of its own."""
+    if (scene.learned[crowd] > scene.since[crowd]).mean() <= 0.5:
+        return None
+    area, onset = area_of(scene, crowd), _onset(scene, crowd)
+    for source in ended:
+        was_on = source.since - BURST_S <= onset <= source.news.summary.spoofed_until
+        if was_on and area.adjoins(source.area):
+            return source
+    return None
+
+
 def start_of(scene: Scene, members: Array) -> float:
     """Returns when its first victim was struck. One that only came just before a stroke is not."""
     since = scene.since[members]

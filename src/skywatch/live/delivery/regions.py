@@ -88,7 +88,7 @@ class Regions:
         tracks = _routes(np.full(len(points), np.nan, _PLACES_ONLY), *_whose(points))
         tracks["route_lat"], tracks["route_lon"] = points["lat"], points["lon"]
         tables = verdicts, lost, incidents, outcome.no_fix, tracks, outcome.degraded
-        return Routes(*map(self.recipients, tables))
+        return Routes(*map(self.recipients, (*tables, outcome.belated)))
 
     def recipients(self, table: Array) -> Recipients:
         """Route rows by the claim and by where they are heard. A border belongs to both sides."""

@@ -33,6 +33,7 @@ class Scene:
         self.is_counted = is_counted
         self.aircraft = np.array([int(each.aircraft, 16) for each in spells], np.int64)
         self.since = np.array([each.since for each in spells])
+        self.learned = np.array([each.learned or each.spell.since for each in followed])
         self.last_seen = np.array([each.last_seen for each in spells])
         self.is_spoofed = np.array([each.effect == "spoofed" for each in spells], bool)
         self.has_recovered = np.array([each.ending == "recovered" for each in spells], bool)
@@ -128,7 +129,9 @@ class Scene:
     @cached_property
     def lone_spoofs_per_hour(self) -> float:
         """For each aircraft, of late. It is far under one, unless there are many small spoofers."""
-        is_lone = self.is_spoofed & self.is_free & (self.since > self.judged - _LATELY_S)
+        is_stray = np.array([bool(e.claims and e.claims.is_stray) for e in self.followed], bool)
+        is_lone = self.is_spoofed & (self.is_free | is_stray)
+        is_lone &= self.since > self.judged - _LATELY_S
         is_lone &= self.since < self.judged - 30  # the newest may yet join an event
         hours = len(self.census.aircraft) * _LATELY_S / 3600
         return max(float(is_lone.sum()) - 2, 0.0) / hours if hours else 0.0

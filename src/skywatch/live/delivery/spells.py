@@ -23,6 +23,7 @@ from skywatch.formats.alerts import Alert
 from skywatch.formats.reports import Place
 from skywatch.formats.routes import NOBODY, Recipients, Routes
 from skywatch.formats.spells import Effect, Spell
+from skywatch.live.delivery.belated import Stretch, Stretches
 from skywatch.live.delivery.claims import Claims
 
 UNHEARD_S: Final = 90.0
@@ -32,6 +33,7 @@ QUIET_S: Final = no_fix.STANDS_S
 SAVE_EVERY_S: Final = 60.0
 
 _PAUSE_S = 10.0  # of clean verdicts, which part two spells of one incident
+_UNDATED_S = 120.0  # as old as a backlog that nothing dates is taken to be
 _FAR_KM = 100.0  # a smaller offset may show only to clocks, and so be hidden by their failure
 _OF_WITNESSES, _MESSAGES = 0.75, 2 * CLEARING_S  # must be heard, and not suspect, to end a far one
 _FRESH_S, _VAGUEST_KM = 60.0, 100.0  # of a place that still says where its aircraft is
@@ -49,6 +51,7 @@ class Followed:
     saved: Spell | None = None
     heard: tuple[float, float] = (math.nan, math.nan)  # roughly, of late
     heard_at: float = 0.0  # under this effect or not
+    learned: float = 0.0  # when it was first heard of, if that was in a backlog
     course: tuple[float, float] = (math.nan, math.nan)  # degrees a second, as it was struck
     is_provisional: bool = False  # it has stopped all ADS-B, so this is a spell only in an event
     was_off: bool = False  # at its last listing
@@ -72,7 +75,8 @@ class Spells:
         self.followed: dict[str, Followed] = {}  # by key, oldest first
         self._newest: dict[tuple[int, Effect], Followed] = {}
         self._unplaced: dict[int, Followed] = {}  # those that have just recovered, by aircraft
-        for spell in saved:
+        self._stretches = Stretches()
+        for spell in sorted(saved, key=lambda each: each.since):
             self._begin(copy(spell)).saved = spell
             self.followed[spell.key].is_provisional = not spell.witnessed
 
@@ -99,6 +103,9 @@ class Spells:
 
     def take(self, outcome: Outcome, routes: Routes | None) -> None:
         """Takes all but the changes to incidents, which come first and as alerts."""
+        if len(outcome.belated):
+            sent = routes.belated if routes else NOBODY
+            self._take_stretches(self._stretches.take(outcome.belated, sent, outcome.issued))
         self._take_listings("no_fix", outcome.no_fix, routes.no_fix if routes else NOBODY)
         self._take_listings("degraded", outcome.degraded, routes.degraded if routes else NOBODY)
         if outcome.verdicts["incident"].any():
@@ -140,11 +147,14 @@ class Spells:
 
     def review(self, judged: float, is_kept: Callable[[Spell], bool]) -> None:
         """End those that have gone unheard by `judged`, and forget old ones."""
+        self._stretches.forget_old(judged)
         for key, each in [*self.followed.items()]:
-            spell = each.spell
-            if not spell.ending and each.heard_at < judged - UNHEARD_S:
+            spell, is_news = each.spell, each.learned > judged - UNHEARD_S
+            if not spell.ending and (
+                each.heard_at < judged - UNHEARD_S or spell.has_lapsed(judged)
+            ):
                 spell.ending = "unheard"
-            elif spell.ending and not is_kept(spell) and not _is_due(each, judged):
+            elif spell.ending and not (is_kept(spell) or is_news or _is_due(each, judged)):
                 del self.followed[key]
                 if self._newest.get(name := (int(spell.aircraft, 16), spell.effect)) is each:
                     del self._newest[name]
@@ -168,12 +178,58 @@ class Spells:
 
     def _begin(self, spell: Spell) -> Followed:
         name = int(spell.aircraft, 16), spell.effect
-        if before := self._newest.get(name):
-            before.spell.ending = before.spell.ending or "unheard"
-        each = Followed(spell, heard=spell.heard, heard_at=spell.last_seen)
+        self.followed[spell.key] = each = Followed(spell, None, spell.heard, spell.last_seen)
         each.is_over = spell.ending == "recovered"
-        self.followed[spell.key] = self._newest[name] = each
+        older = self._newest.get(name)
+        if older and older.spell.since > spell.since and spell.effect != "spoofed":
+            older = each  # it was heard in a backlog
+        else:
+            self._newest[name] = each
+        if older:
+            older.spell.ending = older.spell.ending or "unheard"
         return each
+
+    def _take_stretches(self, stretches: Iterable[Stretch]) -> None:
+        by_aircraft: dict[tuple[str, Effect], list[Followed]] = {}
+        for each in self.followed.values():
+            by_aircraft.setdefault((each.spell.aircraft, each.spell.effect), []).append(each)
+        for stretch in stretches:
+            effect: Effect = "degraded" if stretch.run["degraded"] else "no_fix"
+            name = f"{stretch.run['aircraft']:06x}", effect
+            self._take_stretch(stretch, *name, by_aircraft.setdefault(name, []))
+
+    def _take_stretch(
+        self, stretch: Stretch, aircraft: str, effect: Effect, known: list[Followed]
+    ) -> None:
+        """A spell keeps its start. So what came well before one is a spell of its own."""
+        run = stretch.run
+        since, until = round(run["since"], 3), round(run["until"], 3)
+        each = next((e for e in known if _goes_on_at(e.spell, since, run["seen_to_begin"])), None)
+        if not (each or run["dated"]) and any(
+            e.spell.last_seen > since - _UNDATED_S for e in known
+        ):
+            return  # it is most likely that one again
+        if not each:
+            heard = round(2 * run["route_true_lat"]) / 2, round(2 * run["route_true_lon"]) / 2
+            known.append(each := self._begin(Spell(aircraft, effect, since, since, heard=heard)))
+            each.spell.seen_to_begin, each.learned = run["seen_to_begin"], stretch.grew
+        spell = each.spell
+        later = (e.spell.since for e in known if e.spell.since > spell.since)
+        next_at = min(later, default=math.inf)
+        if until >= spell.last_seen - no_fix.EVERY_S:
+            spell.last_seen = max(spell.last_seen, min(until, next_at))
+            if run["regained"] and until < next_at:
+                spell.ending = "recovered"
+            elif until > each.heard_at + no_fix.EVERY_S and next_at == math.inf:
+                spell.ending = None
+        each.heard_at = max(each.heard_at, spell.last_seen)
+        each.is_provisional, spell.witnessed = False, spell.witnessed or stretch.is_witnessed
+        spell.operators |= stretch.operators
+        spell.callsign = spell.callsign or _callsign_of(run["callsign"])
+        spell.flew_at(_feet(run["altitude_m"]))
+        if run["fix_time"]:
+            at = _place(run["fix_time"], run["route_lat"], run["route_lon"], 0, run["altitude_m"])
+            spell.began_near(at)
 
     def _take_listings(self, effect: Effect, rows: Array, sent: Recipients) -> None:
         if not len(rows):
@@ -203,6 +259,7 @@ class Spells:
         is_same = each and (
             since == each.spell.since
             or (since < each.spell.last_seen and each.spell.ending != "recovered")
+            or (each.learned and _goes_on_at(each.spell, since, False))
         )
         if not (each and is_same):
             is_repeated = not each.spell.area_event if each else row["again"]
@@ -260,7 +317,7 @@ class Spells:
             spell.heard, spell.seen_to_begin, spell.witnessed = each.heard, True, True
             each = self._begin(spell)
             each.alert = alert
-            each.claims = alert and Claims(time, replace(alert, lat=None, lon=None))
+            each.claims = Claims(time, replace(alert, lat=None, lon=None)) if alert else None
         spell.last_seen, spell.ending, each.heard_at = time, None, max(each.heard_at, time)
         each.acquittals, each.cleared, each.silent_until = 0, None, 0.0
         return each
@@ -276,6 +333,12 @@ class Spells:
 
 def is_shown(each: Followed) -> bool:
     return not each.is_provisional or bool(each.spell.area_event or each.saved)
+
+
+def _goes_on_at(spell: Spell, time: float, was_just_sound: bool) -> bool:
+    """Feeds hear a spell's ends some seconds apart."""
+    is_over = was_just_sound or spell.ending == "recovered"
+    return spell.since - QUIET_S / 2 <= time <= spell.last_seen + (0.0 if is_over else QUIET_S)
 
 
 def _ending(each: Followed) -> Literal["recovered", "unheard"]:

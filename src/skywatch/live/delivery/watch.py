@@ -99,15 +99,25 @@ class Watch:
         events = self._areas.events.items()
         return [Source(each.news, scene.members(name)) for name, each in events if not each.ended]
 
+    def _ended(self) -> list[Source]:
+        events = (each for each in self._areas.events.values() if not each.summary.merged_into)
+        return [Source(each.news, np.zeros(0, int)) for each in events if each.ended]
+
+    def _label(self, scene: Scene, rows: Array, name: str) -> None:
+        scene.events[rows] = name
+        for row in rows.tolist():
+            scene.spells[row].area_event = name
+            self.joined.append(scene.spells[row])
+
     def _due(self, scene: Scene, now: float) -> Array:
         """Spells in no event, most urgent first. Each has its turn less often as it grows old."""
-        is_ripe = scene.is_spoofed | (now >= scene.since + RIPE_S) & scene.is_counted
-        is_short = ~scene.is_spoofed & (now < scene.since + SAME_STROKE_S)  # and over before ripe
+        is_ripe = scene.is_spoofed | (now >= scene.learned + RIPE_S) & scene.is_counted
+        is_short = ~scene.is_spoofed & (now < scene.learned + SAME_STROKE_S)  # and over before ripe
         rows = np.flatnonzero(scene.is_free & is_ripe & (scene.is_open | is_short))
         keys = [scene.spells[row].key for row in rows.tolist()]
         self._tried = {key: self._tried.get(key, 0.0) for key in keys}
         waited_s = now - np.array([*self._tried.values()])
-        urgency = waited_s / np.maximum(now - scene.since[rows], 1.0)
+        urgency = waited_s / np.maximum(now - scene.learned[rows], 1.0)
         order = np.argsort(-urgency, kind="stable")
         return np.asarray(rows[order[urgency[order] > 0.1]])
 
@@ -118,6 +128,8 @@ class Watch:
         sources = self._sources(scene)
         if source := grouping.source_of(scene, crowd, sources):
             self._join(scene, source, grouping.timely(scene, crowd, source), now)
+        elif past := grouping.past_source_of(scene, crowd, self._ended()):
+            self._label(scene, crowd, past.name)
         elif not grouping.is_early(scene, crowd, sources, now):
             self._join(scene, self._found(scene, crowd, seed, now), crowd, now)
 
@@ -160,15 +172,16 @@ class Watch:
         incidents -= {scene.spells[row].incident for row in source.members.tolist()}
         gained: dict[str, set[str]] = {}
         for spell in spells:
-            spell.area_event = summary.area_event
             gained.setdefault(spell.effect, set()).add(spell.aircraft)
-        scene.events[rows] = summary.area_event
-        self.joined += spells
+        self._label(scene, rows, summary.area_event)
         changes: dict[str, Any] = {
             "issued": now,
             "spoofed_from": float(scene.since[rows].min(initial=summary.spoofed_from)),
             "incident_count": summary.incident_count + len(incidents),
         }
+        if len(belated := rows[scene.learned[rows] > scene.since[rows]]):
+            until = float(np.median(scene.last_seen[belated]))
+            changes["spoofed_until"] = max(summary.spoofed_until, until)
         if heir_of:
             other = self._areas.events[heir_of]
             gained, told = other.aircraft, other.summary

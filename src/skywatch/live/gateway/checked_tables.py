@@ -95,11 +95,13 @@ class CheckedTables:
 
     def _replace(self, table: str, key: str, *row: object) -> None:
         """`key` names the row's first columns, with commas between them."""
-        values = row[: key.count(",") + 1]
+        self._delete(table, key, *row[: key.count(",") + 1])
+        self._insert(table, *row)
+
+    def _delete(self, table: str, key: str, *values: object) -> None:
         for old in {*_twice(f"FROM {table} WHERE ({key}) = ({marks_for(values)})")}:
             self._total -= sum(crc for (crc,) in self._db.execute(f"SELECT crc {old}", values))
             self._db.execute(f"DELETE {old}", values)
-        self._insert(table, *row)
 
     def _insert(self, table: str, *row: object) -> None:
         """Unless a row has that key."""

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Notice
 from skywatch.formats.coverage import Gap, GapNotice
 from skywatch.formats.reports import Account, Flight, Footprint
-from skywatch.formats.spells import Spell
+from skywatch.formats.spells import LAPSES_S, Spell
 from skywatch.formats.steps import decode_step
 from skywatch.live.delivery.passes import HOUR_S
 from skywatch.live.delivery.stories import Story
@@ -42,6 +42,8 @@ CREATE TABLE IF NOT EXISTS spans# (
 CREATE INDEX IF NOT EXISTS spans_by_size# ON spans# (kind, operator, size, since);
 CREATE INDEX IF NOT EXISTS spans_by_start# ON spans# (kind, operator, since);
 CREATE TABLE IF NOT EXISTS spells# (name PRIMARY KEY, spell, crc) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS open_spells# (name PRIMARY KEY, last_seen, crc) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS open_spells_by_age# ON open_spells# (last_seen);
 -- The spells that began in each hour: their names, and their digest unless one has changed since.
 CREATE TABLE IF NOT EXISTS begun# (hour, name, crc, PRIMARY KEY (hour, name)) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS digests# (hour INTEGER PRIMARY KEY, digest, crc);
@@ -102,6 +104,7 @@ class AlertTables(CheckedTables):
                     self._add_notice(notice, step.time)
                 for told in step.gaps:
                     self._add_gap(told)
+            self._end_lapsed_spells(step.time)
             if (hour := int(step.time // HOUR_S)) > self._hour:
                 self._renew_digests(hour)
             self._reach(entries[-1].number, entries[-1].data)
@@ -324,6 +327,9 @@ class AlertTables(CheckedTables):
         known = self._spell(name := version.key)
         spell = version.after(known) if known else version
         self._replace("spells#", "name", name, _encode(spell))
+        self._delete("open_spells#", "name", name)
+        if not spell.ending:
+            self._insert("open_spells#", name, spell.last_seen)
         self._insert("begun#", hour := int(spell.since // HOUR_S), name)
         self._replace("digests#", "hour", hour, None)
         operators = spell.operators
@@ -338,6 +344,12 @@ class AlertTables(CheckedTables):
         if spell.area_event:
             for operator in added if is_same_event else operators:
                 self._insert("members#", spell.area_event, operator, spell.aircraft, time, name)
+
+    def _end_lapsed_spells(self, time: float) -> None:
+        query = "SELECT * FROM open_spells# WHERE last_seen < ? ORDER BY last_seen, name"
+        for name, _ in [*self._search(query, [time - LAPSES_S])]:
+            if spell := self._spell(name):
+                self._add_spell(spell.as_of(time), time)
 
     def _add_notice(self, notice: Notice, time: float) -> None:
         event, name = notice.event, notice.event.area_event

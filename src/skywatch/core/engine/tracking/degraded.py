@@ -52,6 +52,7 @@ def take_position(aircraft: Followed, body: int, receiver: int, time: float) -> 
     if aircraft.degraded and not was_degraded:
         aircraft.degraded_since = min(_fell(nic, time), _fell(nacp, time))
     is_due = aircraft.degraded and time >= aircraft.degraded_told + no_fix.EVERY_S
+    is_due &= grade == POOR or _has_fallen(nacp)  # or it may have recovered in a silence
     if is_due or aircraft.degraded != was_degraded:
         aircraft.degraded_told = time
         return True
