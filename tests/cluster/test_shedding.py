@@ -16,6 +16,7 @@ def supervisor(tmp_path, monkeypatch):
         return mock.Mock(stop=mock.AsyncMock(), restarts=restarts)
 
     monkeypatch.setattr(supervision, "Child", child)
+    monkeypatch.setattr(supervision, "Custody", lambda *_: mock.Mock(end=mock.AsyncMock()))
     for name in ("Launches", "write_as"):
         monkeypatch.setattr(supervision, name, mock.Mock())
     layout = plan.plan(machines("aabc"), 40)

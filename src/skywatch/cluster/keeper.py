@@ -1,23 +1,28 @@
-"""The node that checks and mends the replicas on its machine."""
+"""The node that checks and mends the replicas on its machine, and tells if that is slow."""
 
 import asyncio
 
 from prometheus_client import Gauge
 
-from skywatch.cluster.config import AUTHORITY_KEY, Role
+from skywatch.cluster.config import AUTHORITY_KEY
 from skywatch.cluster.node import Node
 from skywatch.storage.log.jetstream.distances import slow_links
 from skywatch.storage.log.server.keeper import keep
+from skywatch.storage.log.server.slowness import Slowness
 
 _ROUND_TRIP = Gauge("skywatch_round_trip_seconds", "From this machine to a data centre", ["to"])
 
 
 async def run(node: Node) -> None:
-    (storage,) = node.layout.group(Role.STORAGE, node.spec.index)
-    replicas = node.config.data_dir(storage)
-    assert replicas
+    data = node.config.folder / node.config.data
+    if node.machine in node.layout.servers:
+        replicas = data / node.layout.storage_name(node.machine)
+        work = keep(node.store, node.machine, replicas, node.way.give)
+    else:
+        node.store.links.is_prober = True
+        work = Slowness(node.store, node.machine, data, lambda: False).watch()
     node.ready()
-    await asyncio.gather(keep(node.store, node.machine, replicas, node.way.give), _show_links(node))
+    await asyncio.gather(work, _show_links(node))
 
 
 async def _show_links(node: Node) -> None:

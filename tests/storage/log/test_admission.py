@@ -146,7 +146,7 @@ def test_what_was_written_during_the_wait_counts_once_a_peer_has_restarted():
         ends = {"a": a, "b": b, "c": 5}
         return {
             m: report(
-                m == "a" or (m == "b" and b_runs), {"x": Position(1, end)}, m == "b" and b_runs
+                m == "a" or (m == "b" and b_runs), {"x": Position(1, end)}, str(m == "b" and b_runs)
             )
             for m, end in ends.items()
         }
@@ -253,9 +253,11 @@ def test_the_wait_for_a_dead_peer_saves_writes_that_the_other_two_cannot_know_of
         rolled_back.work("ab", GROUPS[-1])
 
 
-@pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)
-def test_a_server_that_restarts_while_another_is_down_needs_no_administrator():
-    assert obstacle(reports("b", "c", {"x": "abc"})) is None
+def test_a_server_with_a_proof_counts_as_in_and_so_keeps_an_old_disk_out():
+    seen = reports("b", "", {"x": "ab"}) | {"c": report(False, {META: Position(1, 5)})}
+    seen["a"].positions["x"], seen["c"].positions["x"] = Position(1, 8), Position(1, 7)
+    assert obstacle(seen) is None
+    assert "c to catch up" in obstacle(seen | {"c": seen["c"]._replace(withheld=frozenset())})
 
 
 def test_a_replica_that_has_moved_away_lets_no_old_disk_in():

@@ -10,6 +10,8 @@ from collections import deque
 from pathlib import Path
 from typing import Final
 
+from skywatch.storage.log.server.disk import ROOM_BYTES
+
 SAMPLE_EVERY_S: Final = 10.0
 WINDOW_S: Final = 6 * 3600.0
 LEAST_S: Final = 15 * 60.0
@@ -40,6 +42,10 @@ class DiskWatch:
             self.has_failed = not (writing.done() and writing.result())
             await writing
             await asyncio.sleep(SAMPLE_EVERY_S)
+
+    @property
+    def is_full(self) -> bool:
+        return (free := self.free_bytes()) is not None and free < ROOM_BYTES
 
     def free_bytes(self) -> int | None:
         """None if the disk has failed so far that it cannot say."""

@@ -110,10 +110,10 @@ async def _host(config: Config, proposal: Proposal, restart: bool, risk: str | N
 
 
 def _storage_folder(config: Config) -> Path:
-    """A lost machine's too, since it is taken back only once that works."""
-    lost = config.layout.lost.get(config.own_machine.name)
-    nodes = lost.nodes if lost else config.local_nodes
-    return config.folder / config.data / next(n.name for n in nodes if n.role is Role.STORAGE)
+    """Or where that would be. A lost machine is taken back only once it works."""
+    data, layout, name = config.folder / config.data, config.layout, config.own_machine.name
+    own = [*config.local_nodes, *(node for node in layout.lent_nodes if node.machine == name)]
+    return next((data / node.name for node in own if node.role is Role.STORAGE), data)
 
 
 async def _announce(survey: Survey, way: RightOfWay) -> None:

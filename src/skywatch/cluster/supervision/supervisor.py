@@ -7,12 +7,15 @@ import structlog
 from msgspec.structs import replace
 
 from skywatch.base.errors import SkywatchError
-from skywatch.cluster.config import CONFIG_FILE, Config, Layout, Role
+from skywatch.cluster.access import access_of
+from skywatch.cluster.config import CONFIG_FILE, Config, Layout, Machine, Role
 from skywatch.cluster.supervision.control import record_pids
 from skywatch.cluster.supervision.processes import Child, Launches
 from skywatch.cluster.upgrading import write_as
+from skywatch.storage.log.server.custody import Custody
 from skywatch.storage.log.server.disk import Disk
-from skywatch.storage.log.server.keeper import RESTART_FILE, SERVER_NAME
+from skywatch.storage.log.server.keeper import SERVER_NAME
+from skywatch.storage.log.server.witness import forget_old_proofs
 
 _log = structlog.get_logger()
 
@@ -29,6 +32,8 @@ class Supervisor:
         self._launches = Launches(lambda: self.config)
         self._saved = config
         self._started_on: dict[str, Layout] = {}
+        self._custodies: dict[str, Custody] = {}  # by storage node
+        forget_old_proofs()
         self._retiring: list[asyncio.Task[None]] = []
         self._given_up: set[str] = set()  # were down while the layout had them elsewhere
 
@@ -91,7 +96,7 @@ class Supervisor:
         return any((node.name, node.machine) == (name, machine) for node in self.config.local_nodes)
 
     async def forget_moved_replicas(self) -> None:
-        """A lost machine is dropped once three others have each. It returns as a new server."""
+        """A server is dropped once others hold all that it did. It returns as a new one."""
         async with self._forgetting:
             try:
                 await asyncio.to_thread(self._delete_moved_replicas)
@@ -102,10 +107,10 @@ class Supervisor:
 
     def _delete_moved_replicas(self) -> None:
         config = self.config
-        for node in config.layout.lent_nodes:
-            is_dropped = node.role is Role.STORAGE and node not in config.layout.nodes
-            if is_dropped and config.machine in (None, node.machine):
-                Disk(config.folder / config.data / node.name).forget_replicas()
+        layout = config.layout
+        for name in {machine.name for machine in layout.known_machines} - {*layout.servers}:
+            if name in layout.removed and config.machine in (None, name):
+                Disk(config.folder / config.data / layout.storage_name(name)).forget_replicas()
 
     def outdated(self) -> list[str]:
         """The nodes that must restart to learn of the adopted layout's machines."""
@@ -121,7 +126,7 @@ class Supervisor:
         for name, known in [*self._started_on.items()]:
             child, is_storage = self.children[name], known.node(name).role is Role.STORAGE
             is_waiting = is_storage and child.is_running() and child.program() != SERVER_NAME
-            if is_waiting and known.machines != self.config.layout.machines:
+            if is_waiting and _storing(known) != _storing(self.config.layout):
                 await self.start_afresh(name)
 
     async def start_afresh(self, name: str) -> None:
@@ -135,20 +140,28 @@ class Supervisor:
         for turn in range(3):
             group = [c for c in self.children.values() if turns.get(c.name, 0) == turn]
             await asyncio.gather(*(child.stop() for child in group), *self._retiring)
+        is_a_server = self.config.machine in self.config.layout.servers  # `up` stops them all
+        among_others = access_of(self.config) if is_a_server else None
+        await asyncio.gather(*(custody.end(among_others) for custody in self._custodies.values()))
 
     async def _remove(self, name: str) -> None:
         await self.children[name].stop()
         del self.children[name], self._started_on[name]
         self._given_up.discard(name)
+        if custody := self._custodies.pop(name, None):
+            await custody.end()
 
     def _start(self, name: str) -> None:
         layout = self._started_on[name] = self.config.layout
+        if (node := layout.node(name)).role is Role.STORAGE:
+            folder = self.config.folder / self.config.data / name
+            self._custodies[name] = Custody(access_of(self.config), node.machine, folder)
         self.children[name] = Child(
-            layout.node(name),
+            node,
             self.config.folder,
             self._launches,
             lambda: self._restarts(name),
-            self._record_pids,
+            self._note_change,
         )
 
     def _restarts(self, name: str) -> bool:
@@ -156,14 +169,12 @@ class Supervisor:
         if name in self._started_on and not self._is_local(name):
             self._given_up.add(name)
             return False
-        specs = (node for node in self.config.local_nodes if node.name == name)
-        for data_dir in filter(None, map(self.config.data_dir, specs)):
-            with contextlib.suppress(OSError):
-                (data_dir / RESTART_FILE).unlink()
-                return True
-        return self._restart
+        custody = self._custodies.get(name)
+        return bool(custody and custody.witness.take_wish_for_restart()) or self._restart
 
-    def _record_pids(self) -> None:
+    def _note_change(self) -> None:
+        for custody in self._custodies.values():
+            custody.look_now()
         pids = {name: child.pid for name, child in self.children.items() if child.pid}
         with contextlib.suppress(OSError):  # a full disk must not stop a node from starting
             record_pids(self.config.folder, pids)
@@ -171,4 +182,8 @@ class Supervisor:
 
 def _outdated(role: Role, known: Layout, layout: Layout) -> bool:
     """Storage learns of new peers from the peers themselves, and the rest from the registry."""
-    return role is Role.KEEPER and known.machines != layout.machines
+    return role is Role.KEEPER and _storing(known) != _storing(layout)
+
+
+def _storing(layout: Layout) -> list[Machine]:
+    return [machine for machine in layout.machines if machine.name in layout.servers]

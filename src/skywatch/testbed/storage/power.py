@@ -10,7 +10,8 @@ import os
 import random
 import struct
 import subprocess
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Final, Self
 
@@ -60,6 +61,32 @@ class Volume:
     def power_on(self) -> None:
         _run("umount", self._folder)
         self._mount()
+
+    def snapshot(self) -> None:
+        """Of the blocks beneath the file system, which keeps every inode and time as it is."""
+        _run("fsfreeze", "--freeze", self._folder)
+        try:
+            _run("cp", "--sparse=always", self._image, self._image.with_suffix(".snapshot"))
+        finally:
+            _run("fsfreeze", "--unfreeze", self._folder)
+
+    def roll_back(self) -> None:
+        _run("umount", self._folder)
+        self._image.with_suffix(".snapshot").replace(self._image)
+        self._mount()
+
+    @contextmanager
+    def filled(self) -> Iterator[None]:
+        """As by another program."""
+        with (filler := self._folder / "filler").open("wb") as file:
+            for size in (1 << 26, 1 << 20, 1 << 12):
+                with suppress(OSError):
+                    while True:
+                        os.posix_fallocate(file.fileno(), filler.stat().st_size, size)
+        try:
+            yield
+        finally:
+            filler.unlink()
 
     def _mount(self) -> None:
         _run("mount", "-o", FILE_SYSTEMS[self._kind], self._image, self._folder)

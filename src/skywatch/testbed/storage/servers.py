@@ -19,9 +19,12 @@ from skywatch.base.errors import SkywatchError
 from skywatch.cluster.planning.ports import is_free
 from skywatch.storage.log import Access, Server, Store
 from skywatch.storage.log.access import Tls
+from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.gate import trust
 from skywatch.storage.log.server.program import find_server
+from skywatch.storage.log.server.proof import LOOK_S
 from skywatch.storage.log.server.withholding import rejoin
+from skywatch.storage.log.server.witness import Witness
 from skywatch.testbed.storage.waiting import background
 
 _CLAIMS: Final[list[socket.socket]] = []
@@ -67,6 +70,7 @@ class Servers:
         ports = iter(free_ports(2 * len(machines)))
         servers = tuple(Server(name, "127.0.0.1", next(ports), next(ports)) for name in machines)
         self.access = Access(servers, "a password", tls)
+        self.keeps_proofs = False  # or else each start is as after a loss of power
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> Self:
@@ -85,6 +89,8 @@ class Servers:
 
     def start(self, *machines: str) -> None:
         for machine in machines:
+            if not self.keeps_proofs:
+                self.witness(machine).keep(None)
             with (self.folder / f"{machine}.log").open("ab") as output:
                 process = subprocess.Popen(
                     [*self.wrapper(machine), sys.executable, "-c", _SERVE],
@@ -127,6 +133,15 @@ class Servers:
 
     def times_said(self, machine: str, words: str) -> int:
         return (self.folder / f"{machine}.log").read_text().count(words)
+
+    def witness(self, machine: str) -> Witness:
+        return Witness(self.access, machine, Disk(self.data_dir(machine)))
+
+    async def watch(self, machine: str) -> None:
+        """The supervisor's looks at its folder, which carry its proof forward."""
+        while True:
+            self.witness(machine).look()
+            await asyncio.sleep(LOOK_S)
 
     async def rejoin(self, machine: str) -> None:
         """The one job of a keeper that a restart of several servers needs."""

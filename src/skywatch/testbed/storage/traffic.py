@@ -13,7 +13,7 @@ from skywatch.storage.log.jetstream.lanes import NatsLane
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.placement import group_of, hand_over
 from skywatch.storage.log.server.elections import hurry_elections
-from skywatch.storage.log.server.keeper import RESTART_FILE, keep
+from skywatch.storage.log.server.keeper import keep
 from skywatch.testbed.storage.servers import Servers, require
 from skywatch.testbed.storage.waiting import background, until
 
@@ -90,7 +90,7 @@ async def traffic(servers: Servers, machine: str = "a") -> AsyncIterator[Traffic
 
 async def supervise(servers: Servers, machine: str) -> None:
     """The machine's keeper, and the restarts that it asks for."""
-    wanted = servers.data_dir(machine) / RESTART_FILE
+    witness = servers.witness(machine)
     async with (
         Store.connect(servers.access, machine) as store,
         background(
@@ -101,6 +101,5 @@ async def supervise(servers: Servers, machine: str) -> None:
         while True:
             await asyncio.sleep(0.1)
             process = servers.processes.get(machine)
-            if process and process.poll() is not None and wanted.exists():
-                wanted.unlink()
+            if process and process.poll() is not None and witness.take_wish_for_restart():
                 servers.start(machine)

@@ -1,6 +1,6 @@
 """When a restarted server may join each Raft group. Pure logic; `reports` gathers the facts.
 
-Any one disk may be an old copy, and looks just like a crash. Raft loses an acknowledged write if
+With no `proof`, an old copy of a disk looks just like a crash. Raft loses an acknowledged write if
 such a replica and another that never had the write form a majority. So the servers compare their
 Raft logs, and those that are behind the furthest join one at a time, each after the one before has
 caught up. Then every majority has a member with the furthest log, and Raft does the rest.
@@ -14,23 +14,26 @@ a server that others wait for starts at once, with the groups withheld in which 
 A server that does not answer may have the furthest log. So a group is withheld too, unless every
 majority of its voters has a replica that has been seen. The other groups need not wait for that.
 
-Amid a move the furthest log has four members, and may need two more that could elect each other.
+Amid a move, or with two replicas empty, the furthest log may need two that could elect each other.
 Then all that are behind join only to vote and follow, and stand for election once caught up.
 """
 
 from collections.abc import Collection, Mapping
+from itertools import product
 from types import MappingProxyType
 from typing import Final, NamedTuple
 
-from skywatch.storage.log.access import REPLICAS
 from skywatch.storage.log.server.disk import META, Positions, Voters
 from skywatch.storage.log.server.files import Position
 
+FEWEST: Final = 3
+"""Of a lane's replicas. It has five in a large cluster, and one more during a move."""
 _OPENING_ENTRIES: Final = 1
 """A group's first entry only names its leader. Its empty replicas elect none until all are in."""
 CANDIDACY: Final = "V."
 """Before a group's name, it withholds only a server's requests for votes. An earlier release takes
 such a server to be wholly in the group, which is safe."""
+_LAST: Final = "-last"  # ends the id of a start, since an earlier release reads no further field
 
 
 class Report(NamedTuple):
@@ -45,6 +48,10 @@ class Report(NamedTuple):
     def is_in(self, group: str) -> bool:
         return self.withheld is not None and group not in self.withheld
 
+    def going_last(self) -> "Report":
+        """Returns it with a promise to go after all others with a log, as a full disk must."""
+        return self._replace(start=self.start.removesuffix(_LAST) + _LAST)
+
     def only_votes_in(self, group: str) -> bool:
         return self.is_in(group) and not self.is_in(CANDIDACY + group)
 
@@ -58,6 +65,7 @@ class Ruling(NamedTuple):
     is_needed: bool = False  # by the groups that it may join
     unseen: frozenset[str] = frozenset()  # those that wait for a server that does not answer
     candidacies: frozenset[str] = frozenset()  # withheld in place of their groups
+    awaited: frozenset[str] = frozenset()  # those that it may join, and in which others wait
 
     @property
     def may_start(self) -> bool:
@@ -67,7 +75,12 @@ class Ruling(NamedTuple):
         return self.withheld is not None and self.withheld.isdisjoint(groups)
 
     def keeps(self, groups: frozenset[str]) -> frozenset[str]:
-        """Which of these stay withheld. Freeing cuts a server off, so all that can go together."""
+        """Which of these stay withheld. Freeing cuts a server off, so all that can go together.
+
+        But two servers could then wait for each other, so one that is awaited frees what it can.
+        """
+        if self.withheld is not None and self.awaited & groups:
+            return groups & self.withheld | self.candidacies
         lasting = groups & self.unseen | self.candidacies
         return lasting if self.frees(groups - lasting) else groups
 
@@ -80,8 +93,8 @@ class _Turns(NamedTuple):
 
 
 class Admission:
-    def __init__(self, machine: str) -> None:
-        self._me = machine
+    def __init__(self, machine: str, replicas: int = FEWEST) -> None:
+        self._me, self._replicas = machine, replicas
         self._targets: Positions = {}
         self._starts: dict[str, str] = {}
 
@@ -113,26 +126,37 @@ class Admission:
         voting |= {group for group in unseen if own and own.only_votes_in(group)}
         candidacies = frozenset(CANDIDACY + group for group in voting)
         mine = {group: queue[self._me] for group, queue in queues.items() if self._me in queue}
-        ahead = ", ".join(sorted(set().union(*mine.values())))
-        is_awaited = any(queue and self._me not in queue for queue in queues.values())
+        ahead = ", ".join(sorted(reports.keys() & set().union(*mine.values()) or absent))
+        awaited = {group for group, queue in queues.items() if queue and self._me not in queue}
         remaining = silence if unseen else "the furthest replica to lead" if voting else None
         return Ruling(
             f"{ahead} to catch up first" if mine else remaining,
             None if META in mine else frozenset({*mine, *unseen, *candidacies}),
-            is_needed=is_awaited or bool(absent) or any(turn.voting for turn in turns.values()),
+            is_needed=bool(awaited or absent) or any(turn.voting for turn in turns.values()),
             unseen=frozenset(unseen),
             candidacies=candidacies,
+            awaited=frozenset(awaited),
         )
 
     def _is_vouched_for(self, group: str, held: Positions, reports: Reports) -> bool:
-        """Whether every majority has a replica on some other server that has answered."""
+        """Whether every majority has a replica that has answered, and is on no old disk.
+
+        With five replicas, one other server that has yet to join may be on an old disk too.
+        """
         others = held.keys() - {self._me}
-        by_each_log = (_voters(group, machine, reports) for machine in held)
-        # A lane with four members may have dropped one since.
-        return len(others) >= REPLICAS - 1 and all(
-            len(voters - others) <= (len(voters) if group == META else REPLICAS) // 2
-            for voters in by_each_log
-        )
+        outside = {name for name in others if (its := reports[name]) and not its.is_in(group)}
+
+        def is_covered(voters: set[str]) -> bool:
+            size = self._replicas if group == META else len(voters)
+            is_any_silent = not all(map(reports.get, voters))
+            also_old = min(len(voters & outside), (size - FEWEST) // 2) if is_any_silent else 0
+            # A lane with an even number of members may have dropped one since.
+            spare = (len(voters) - (group != META)) // 2
+            return len(voters - others) + also_old <= spare
+
+        by_each_log = [*filter(None, (_voters(group, machine, reports) for machine in held))]
+        fewest = FEWEST - 1 if by_each_log else self._replicas // 2 + 1
+        return len(others) >= fewest and all(map(is_covered, by_each_log))
 
     def _turns(self, group: str, held: Positions, reports: Reports) -> _Turns:
         voters = {machine: _voters(group, machine, reports) for machine in held}
@@ -142,34 +166,40 @@ class Admission:
             return _Turns(waiting, set())
         # Whatever a disk has forgotten was written before now, so no need to chase.
         target = self._targets[group] = min(furthest, self._targets.get(group, furthest))
-        ends = {machine: held.get(machine, Position()) for machine in reports}
-        everyone = group == META or len(reports) == REPLICAS
+        everyone = group == META or len(reports) == FEWEST
         members = reports.keys() if everyone else held.keys() & (latest or held)
+        size = max(len(members), FEWEST if everyone else (len(latest) - 1) | 1, FEWEST)
+        if size > FEWEST and not everyone:  # empty and silent members can be two of three votes
+            reports = dict.fromkeys(latest) | dict(reports)
+            members = latest or members
+        ends = {machine: held.get(machine, Position()) for machine in reports}
 
-        def could_elect(last: str, joined: set[str]) -> bool:
-            """Whether `last` would complete a majority of those that have joined."""
+        def could_elect(newest: str, joined: set[str]) -> bool:
+            """Whether `newest` would complete a majority of those that have joined."""
             ballots = [(joined & latest, len(latest))]
-            if last in members or last not in held:
-                ballots.append((joined & {*members, last}, max(len(members), REPLICAS)))
+            if newest in members or newest not in held:
+                ballots.append((joined & {*members, newest}, size))
             for candidate in joined & held.keys():
                 votes = {machine for machine in joined if ends[machine] <= ends[candidate]}
                 ballots.append((votes & voters[candidate], len(voters[candidate])))
-            return any(last in votes and len(votes) > size // 2 for votes, size in ballots)
+            return any(newest in votes and len(votes) > of // 2 for votes, of in ballots)
 
         replicas = held.keys() | members
         behind = {m: reports[m] for m in replicas if ends[m] < target}
         joined = {m: theirs for m, theirs in behind.items() if not theirs or theirs.is_in(group)}
         # Where a replica is missing, any server that has none may be the one that lost it.
-        queue = reports if len(members) < REPLICAS else replicas
+        queue = reports if len(members) < size else replicas
         # A replica's end stands still until it is in, so all servers agree on the order.
-        for machine in sorted(queue, key=lambda m: (ends[m], m), reverse=True):
+        last = {m for m, theirs in reports.items() if theirs and theirs.start.endswith(_LAST)}
+        turns = {m: (m in held, m not in last, ends[m], m) for m in queue}
+        for machine in sorted(queue, key=turns.__getitem__, reverse=True):
             report = reports[machine]
             if report and ends[machine] < target and not report.is_in(group):
                 ahead = {
                     other
                     for other, theirs in joined.items()
-                    # JetStream itself keeps empty servers from outvoting.
-                    if report.positions or not theirs or theirs.positions
+                    # JetStream counts no empty server's vote, unless all members are in.
+                    if report.positions or not theirs or theirs.positions or len(held) > size // 2
                 }
                 if could_elect(machine, {machine, *ahead}):
                     waiting[machine] = ahead
@@ -183,26 +213,52 @@ class Admission:
             for m in held.keys() - behind.keys()
             if m in voters[m]
         )
-        is_moving = group != META and len(latest) > REPLICAS and all(map(reports.get, latest))
-        if inside != voting or not (voting or (is_moving and not any(electable))):
+        is_moving = group != META and len(latest) > FEWEST and len(latest) % 2 == 0
+        may_stick = (is_moving or waiting) and latest and all(map(reports.get, latest))
+        if inside != voting or not (voting or (may_stick and not any(electable))):
             return _Turns(waiting, voting)
         if absent := {m for m, theirs in reports.items() if not theirs}:  # which might stand
             return _Turns(dict.fromkeys(behind.keys() - voting, absent), voting)
         return _Turns({}, {*behind})
 
 
-def _is_outsider(machine: str, held: Positions, voters: Mapping[str, set[str]]) -> bool:
-    """Whether all that was acknowledged is in the logs of three others.
+def unfilled(machine: str, reports: Reports) -> set[str]:
+    """Returns the groups that this server is in and belongs to, but has no log of yet."""
+    own = reports[machine]
+    named = {META} | {
+        group
+        for its in filter(None, reports.values())
+        for group, voters in its.voters.items()
+        if own and own.id in voters and its.positions.get(group, Position()).entries
+    }
+    return {group for group in named if own and own.is_in(group) and group not in own.positions}
 
-    Two of them would name it if its addition had been committed, and only one may be an old copy.
+
+def is_in_the_way(machine: str, reports: Reports) -> bool:
+    """Returns whether its empty replicas keep out one without which no leader can be elected.
+
+    The other waits for them to catch up, and JetStream counts their votes only once all are in.
+    """
+    answers = [*filter(None, reports.values())]
+    return len(answers) == len(reports) and any(
+        its.id in other.voters.get(group, ()) and not its.is_in(group)
+        for group in unfilled(machine, reports)
+        for its, other in product(answers, answers)
+    )
+
+
+def _is_outsider(machine: str, held: Positions, voters: Mapping[str, set[str]]) -> bool:
+    """Whether all that was acknowledged is in the logs of the others, which are three or more.
+
+    Most of them would name it if its addition had been committed, and fewer may be old copies.
     So it is enough that they name only each other. It is also enough that the furthest of them
-    does, and ends in this log's term: that leader could commit nothing later without two of them.
+    does, and ends in this log's term: that leader could commit nothing later without most of them.
     """
     others = voters.keys() - {machine}
-    if len(others) == REPLICAS and all(voters[each] == others for each in others):
+    if len(others) >= FEWEST and all(voters[each] == others for each in others):
         return True
     return any(
-        len(voters[each]) == REPLICAS
+        len(voters[each]) >= FEWEST
         and each in voters[each]
         and voters[each] <= others
         and held[each] == max(held[member] for member in voters[each])
@@ -216,9 +272,9 @@ def _may_hide_a_group(reports: Reports, lanes: Collection[str] | None) -> bool:
     """Whether absent servers could have the only replicas of a group that a disk has forgotten."""
     present = [report for report in reports.values() if report]
     absent = len(reports) - len(present)
-    if absent >= REPLICAS - 1:
+    if absent >= FEWEST - 1:
         return lanes is None or not {lane for each in present for lane in each.lanes} >= {*lanes}
-    return bool(absent) and len(reports) == REPLICAS
+    return bool(absent) and len(reports) == FEWEST
 
 
 def _voters(group: str, machine: str, reports: Reports) -> set[str]:

@@ -1,4 +1,4 @@
-"""What a stopped server's folder holds. Only this and `files` know how JetStream stores things."""
+"""What a server's folder holds. Only this and `files` know how JetStream stores things."""
 
 import shutil
 import time
@@ -13,7 +13,7 @@ from skywatch.base.errors import FormatError
 from skywatch.storage.log.access import ACCOUNT, SYSTEM
 from skywatch.storage.log.records import decode
 from skywatch.storage.log.server import files
-from skywatch.storage.log.server.files import Position
+from skywatch.storage.log.server.files import Position, Tail
 
 ROOM_BYTES: Final = 32 << 20  # with less free, a disk counts as full
 META: Final = "_meta_"  # the Raft group of all servers, which says what lanes there are
@@ -47,6 +47,14 @@ class Disk:
         groups = filter(files.snapshots_check, self._groups.glob("*"))
         found = {group.name: files.position(group) for group in groups}
         return {group: position for group, position in found.items() if position.entries}
+
+    def tails(self, known: Mapping[str, Tail]) -> dict[str, Tail]:
+        """By Raft group. The server may be running, and a group that it is deleting is left out."""
+        found = {}
+        for group in self._groups.glob("*"):
+            with suppress(OSError):
+                found[group.name] = files.tail(group, known.get(group.name, Tail()))
+        return found
 
     def voters(self, groups: Iterable[str]) -> Voters:
         return {group: files.voters(self._groups / group) for group in groups}

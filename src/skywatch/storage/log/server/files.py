@@ -5,6 +5,7 @@ A lane's records and a Raft group's log are each a *store*: a folder of blocks o
 
 import errno
 import json
+import os
 import string
 import struct
 import time
@@ -41,6 +42,17 @@ class Position(NamedTuple):
 
     term: int = 0
     entries: int = 0
+
+
+class Tail(NamedTuple):
+    """The end of a Raft log as a quick look finds it, with no check of its seals."""
+
+    end: Position = Position()
+    block: int = 0  # the one with its last entry
+    offset: int = 0  # at which that entry begins
+    is_torn: bool = False  # part of another follows
+    changed_ns: int = 0  # when any of the group's files last did
+    size: int = 0  # of them all
 
 
 def blocks(store: Path) -> list[Path]:
@@ -93,6 +105,24 @@ def position(group: Path) -> Position:
     return max([_snapshot_position(group), *(end for end, _ in _raft_entries(group))])
 
 
+def tail(group: Path, known: Tail) -> Tail:
+    """Reads only the headers that follow those of an earlier look."""
+    logs, snapshots = blocks(group), _snapshots(group)
+    stats = [path.stat() for path in (*logs, *snapshots, *group.glob(TERM_FILE))]
+    changed_ns = max((each.st_ctime_ns for each in stats), default=0)
+    size = sum(each.st_size for each in stats)
+    if (changed_ns, size) == (known.changed_ns, known.size):
+        return known
+    found, is_torn = Tail(), False
+    for block in reversed(logs):
+        found = _tail_of(block, known)
+        is_torn |= found.is_torn
+        if found.end.entries:
+            break
+    end = max([found.end, *map(_end_of, snapshots)])
+    return found._replace(end=end, is_torn=is_torn, changed_ns=changed_ns, size=size)
+
+
 def peer_id(server_name: str) -> str:
     digest = sha256(server_name.encode()).digest()
     return "".join(_ID_DIGITS[byte % len(_ID_DIGITS)] for byte in digest[:_ID_BYTES])
@@ -118,6 +148,30 @@ def purged(group: Path) -> int:
     commands = _group_commands(group)
     purges = (json.loads(c.removeprefix(_PURGE)) for c in commands if c.startswith(_PURGE))
     return max((int(purge["request"]["seq"]) - 1 for purge in purges), default=0)
+
+
+def _tail_of(block: Path, known: Tail) -> Tail:
+    with block.open("rb", buffering=0) as file:
+        size, number = os.fstat(file.fileno()).st_size, int(block.stem)
+
+        def message_at(start: int) -> tuple[int, Position]:
+            """Returns its length, and its position if it is a live entry."""
+            wanted = _MESSAGE.size + _RAFT_ENTRY.size
+            data = os.pread(file.fileno(), wanted, start).ljust(wanted, b"\0")
+            length, sequence, _, _ = _MESSAGE.unpack_from(data)
+            if not sequence or sequence & (_ERASED | _TOMBSTONE):
+                return length, Position()
+            return length, Position(_RAFT_ENTRY.unpack_from(data, _MESSAGE.size)[0], sequence)
+
+        is_known = number == known.block and message_at(known.offset)[1] == known.end
+        start, end, offset = known.offset if is_known else 0, Position(), 0
+        while start < size:
+            length, position = message_at(start)
+            if not _MESSAGE.size + _HASH_BYTES <= length <= size - start:
+                break
+            end, offset = (position, start) if position.entries else (end, offset)
+            start += length
+    return Tail(end, number, offset, is_torn=start != size)
 
 
 def _stored(block: Path) -> Iterator[bytes]:

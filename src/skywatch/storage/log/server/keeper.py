@@ -27,12 +27,11 @@ from skywatch.storage.log.jetstream.system import NUDGE, ask_server
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.scrub import Pace, is_damaged, is_whole, whole_elsewhere
 from skywatch.storage.log.server.slowness import Slowness
-from skywatch.storage.log.server.storage import PID_FILE
 from skywatch.storage.log.server.withholding import rejoin
+from skywatch.storage.log.server.witness import PID_FILE, Witness
 from skywatch.storage.log.store import Store
 
 SERVER_NAME: Final = "nats-server"  # of its process
-RESTART_FILE: Final = "restart-wanted"  # tells the supervisor that this exit is no failure
 
 _URGENT_BYTES: Final = 256 << 20  # checked at full speed after a start, before reporting health
 _SCRUB_BYTES_PER_S: Final = 10 << 20
@@ -65,6 +64,7 @@ class _Keeper:
         self._machine = machine
         self._address = store.links.access.server(machine)  # a later layout may drop it
         self._disk = disk
+        self._witness = Witness(store.links.access, machine, disk)
         self._give_way = give_way
         self.slowness = Slowness(store, machine, disk.folder, self._is_busy)
         self._written_bytes = 0
@@ -151,15 +151,13 @@ class _Keeper:
             # A server that is merely shutting down makes the same complaint, but only once.
             failed_before = self._has_failed_a_write()
             self._complaints = await self._ask_complaints()
-            await self._give_up_damaged()
             if self._disk.is_full:
                 _log.error("the disk is full", folder=str(self._disk.folder))
-            elif (failed_before and self._has_failed_a_write()) or await self._can_mend():
+            # On a full disk it then waits at the gate, where it tells the others what it holds.
+            if (failed_before and self._has_failed_a_write()) or await self._can_mend():
                 damaged, stuck = self._disk.damaged(), self._stuck()
                 _log.warning("restarting storage to mend it", damaged=damaged, stuck=stuck)
-                (self._disk.folder / RESTART_FILE).touch()
-                with suppress(psutil.NoSuchProcess):
-                    server.terminate()
+                self._witness.restart(server)
                 while self._server() == server:
                     await asyncio.sleep(_LOOK_S)
 
@@ -236,8 +234,9 @@ class _Keeper:
         return [lane for lane, looks in self._mute_looks.items() if looks >= _MUTE_LOOKS]
 
     async def _can_mend(self) -> bool:
+        await self._give_up_damaged()
         links, damaged = self._store.links, self._disk.damaged()
-        if self._looking or not (damaged or self._stuck()):
+        if self._looking or self._disk.is_full or not (damaged or self._stuck()):
             return False
         if not all(link.linked for link in links.all.values()):
             return False

@@ -6,20 +6,20 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from skywatch.storage.log.access import REPLICAS, SYSTEM, Access, Server
+from skywatch.storage.log.access import SYSTEM, Access, Server
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.lanes import lane_names
 from skywatch.storage.log.jetstream.link import PROBE_S
 from skywatch.storage.log.jetstream.system import lanes_held, raft_states, withheld_groups
-from skywatch.storage.log.server.admission import Report, Reports
+from skywatch.storage.log.server.admission import FEWEST, Report, Reports
 from skywatch.storage.log.server.disk import META, Positions, Voters
 from skywatch.storage.log.server.files import Position
 from skywatch.storage.log.store import Store
 
 AT_START: Final = "at-start"  # the server's metadata: what its disk held when it started
+ASK_S: Final = 3.0
 
 _GREETING: Final = b"GATE/2 "
-_ASK_S: Final = 3.0
 
 
 class AtStart(NamedTuple):
@@ -34,20 +34,28 @@ def greeting(report: Report) -> bytes:
     return _GREETING + msgspec.json.encode(report) + b"\r\n"
 
 
-async def survey(access: Access, but: str | None = None) -> Reports:
-    servers = [server for server in access.servers if server.machine != but]
-    answers = await asyncio.gather(*(_report_of(access, server) for server in servers))
-    return {server.machine: report for server, report in zip(servers, answers, strict=True)}
+async def survey(access: Access, but: str | None = None, signature: str | None = None) -> Reports:
+    """Each running server that reports will remember the `signature`."""
+    asked, clock = [s for s in access.servers if s.machine != but], asyncio.get_running_loop().time
+    reports = dict[str, Report | None]()
+    while True:
+        began = clock()
+        answers = await asyncio.gather(*(_report_of(access, each, signature) for each in asked))
+        reports |= {server.machine: report for server, report in zip(asked, answers, strict=True)}
+        if clock() - began < ASK_S / 2 or all(answers):
+            return reports
+        # While a silent one was waited for, another may have come back on an old disk.
+        asked = [server for server in asked if reports[server.machine]]
 
 
 async def all_lanes(access: Access, reports: Reports) -> list[str] | None:
     """Asked for only if the servers that are absent could hide one. None if there is no answer."""
     running = sum(bool(report and report.running) for report in reports.values())
-    if [*reports.values()].count(None) < REPLICAS - 1 or 2 * running <= len(access.servers):
+    if [*reports.values()].count(None) < FEWEST - 1 or running < FEWEST - 1:
         return None
     async with Store.connect(access) as store:
         with suppress(TimeoutError):
-            async with asyncio.timeout(_ASK_S):
+            async with asyncio.timeout(ASK_S):
                 while (names := await lane_names(store.links)) is None:
                     await asyncio.sleep(PROBE_S)
                 return names
@@ -58,30 +66,34 @@ async def metadata_of(access: Access, machine: str) -> dict[str, str] | None:
     """That of the configuration which the server runs with. None if there is no answer."""
     (server,) = (each for each in access.servers if each.machine == machine)
     with suppress(*BROKEN):
-        async with asyncio.timeout(_ASK_S), connection(access, server, SYSTEM) as client:
+        async with asyncio.timeout(ASK_S), connection(access, server, SYSTEM) as client:
             return (await raft_states(client, server.name))[1]
     return None
 
 
-async def _report_of(access: Access, server: Server) -> Report | None:
+async def report_at_gate(access: Access, server: Server) -> Report | None:
+    """Returns None if the server is running. Raises one of BROKEN or ValueError if neither."""
     tls = access.tls.client_context() if access.tls else None
-    with suppress(ValueError, *BROKEN):
-        async with asyncio.timeout(_ASK_S):
-            reader, writer = await asyncio.open_connection(
-                server.host, server.port, ssl=tls, limit=1 << 22
-            )
-            try:
-                line = await reader.readline()
-            finally:
-                writer.transport.abort()
-            if line.startswith(_GREETING):
-                return msgspec.json.decode(line.removeprefix(_GREETING), type=Report)
-            return await _running_report(access, server)
+    reader, writer = await asyncio.open_connection(server.host, server.port, ssl=tls, limit=1 << 22)
+    try:
+        line = await reader.readline()
+    finally:
+        writer.transport.abort()
+    if line.startswith(_GREETING):
+        return msgspec.json.decode(line.removeprefix(_GREETING), type=Report)
     return None
 
 
-async def _running_report(access: Access, server: Server) -> Report | None:
-    async with connection(access, server, SYSTEM) as client:
+async def _report_of(access: Access, server: Server, signature: str | None) -> Report | None:
+    with suppress(ValueError, *BROKEN):
+        async with asyncio.timeout(ASK_S):
+            report = await report_at_gate(access, server)
+            return report or await _running_report(access, server, signature)
+    return None
+
+
+async def _running_report(access: Access, server: Server, signature: str | None) -> Report | None:
+    async with connection(access, server, SYSTEM, name=signature) as client:
         held = await lanes_held(client, server.name)
         states, metadata = await raft_states(client, server.name)
     if META not in states:

@@ -108,8 +108,10 @@ class Slowness:
                 for message in inbox.drain():
                     news = msgspec.msgpack.decode(message.data, type=_News)
                     self._heard[news.machine] = clock(), news
-                own = self._decide(delays, clock() - _SILENT_S)
-                await bus.publish(_SUBJECT, msgspec.msgpack.encode(own))
+                was_slow, own = self.judge.cause, self._decide(delays, clock() - _SILENT_S)
+                # All are compared with the few that store, so the others speak only when slow.
+                if was_slow or own.slow or self._machine not in self._store.links.access.computing:
+                    await bus.publish(_SUBJECT, msgspec.msgpack.encode(own))
 
     def _decide(self, delays: Delays, since: float) -> _News:
         heard = (news for at, news in self._heard.values() if at > since)

@@ -1,7 +1,6 @@
 """The storage node: the gate, and then nats-server in the same process."""
 
 import os
-import tempfile
 from hashlib import sha256
 from pathlib import Path
 from typing import Any, Final, NoReturn
@@ -17,8 +16,8 @@ from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.gate import pass_gate
 from skywatch.storage.log.server.reports import AT_START, AtStart
 from skywatch.storage.log.server.withholding import withhold
+from skywatch.storage.log.server.witness import PID_FILE, Witness
 
-PID_FILE: Final = "server.pid"
 # A copy shares its route with Raft. The default, 64 MiB, queues for seconds on a busy link, and
 # copies then time out and start again. With 1 MiB, they time out waiting for their turn.
 _COPY_WINDOW_BYTES: Final = 4 << 20
@@ -29,12 +28,14 @@ async def serve(access: Access, machine: str, data_dir: Path, program: str) -> N
     data_dir = data_dir.resolve()
     data_dir.mkdir(parents=True, exist_ok=True)
     disk = Disk(data_dir)
-    admitted = await pass_gate(access, machine, disk)
+    admitted, lineage = await pass_gate(access, machine, disk)
+    withheld = admitted.withheld or frozenset()
     write_private(data_dir / PID_FILE, b"%d" % os.getpid())
+    Witness(access, machine, disk).begin(lineage, withheld)
     os.chdir(data_dir)  # by which the keeper knows that the pid is this server's
-    with tempfile.TemporaryFile(buffering=0) as config:  # nameless, as it holds the password
+    with os.fdopen(os.memfd_create("config"), "wb", 0) as config:  # as it holds the password
         settings = configuration(access, machine, disk, admitted)
-        config.write(msgspec.json.encode(withhold(settings, admitted.withheld or frozenset())))
+        config.write(msgspec.json.encode(withhold(settings, withheld)))
         config.seek(0)
         os.set_inheritable(config.fileno(), True)
         os.execv(program, [program, "--config", f"/dev/fd/{config.fileno()}"])

@@ -13,10 +13,14 @@ import structlog
 
 from skywatch.storage.log.access import Access
 from skywatch.storage.log.jetstream.system import WITHHELD, withheld_groups
-from skywatch.storage.log.server.admission import CANDIDACY, Admission
+from skywatch.storage.log.server.admission import CANDIDACY, Admission, is_in_the_way, unfilled
+from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.gate import is_trusted
 from skywatch.storage.log.server.reloading import reconfigure
 from skywatch.storage.log.server.reports import all_lanes, metadata_of, survey
+from skywatch.storage.log.server.witness import Witness
+
+LOOKS_IN_THE_WAY: Final = 60  # 15 s or more, in which any leader would have sent it an entry
 
 _RAFT: Final = "$NRG."
 _LOOK_S: Final = 0.25
@@ -60,18 +64,27 @@ def step_towards(config: dict[str, Any], running: dict[str, str], kept: Set[str]
 async def rejoin(
     access: Access, machine: str, data_dir: Path, server: psutil.Process
 ) -> AsyncIterator[str | None]:
-    """Yields what the server waits for, and ends once it has said that it is in every group."""
-    admission = Admission(machine)
+    """Yields what the server waits for, and ends once it is in every group, and has its logs."""
+    admission, looks_in_the_way = Admission(machine, access.replicas), 0
     while server.is_running():
         reports = await survey(access)
         if (mine := reports[machine]) and mine.running:
-            if not mine.withheld:
+            looks_in_the_way = looks_in_the_way + 1 if is_in_the_way(machine, reports) else 0
+            if looks_in_the_way > LOOKS_IN_THE_WAY:
+                _log.warning("restarting storage, so that a server with more to give goes first")
+                (witness := Witness(access, machine, Disk(data_dir))).keep(None)
+                witness.restart(server)
                 return
-            ruling = admission.rule(reports, await all_lanes(access, reports))
-            kept = frozenset() if is_trusted(data_dir, server.pid) else ruling.keeps(mine.withheld)
-            if kept != mine.withheld:
-                await free_all_but(kept, access, machine, server)
-            yield ruling.obstacle
+            if withheld := mine.withheld:
+                ruling = admission.rule(reports, await all_lanes(access, reports))
+                kept = frozenset() if is_trusted(data_dir, server.pid) else ruling.keeps(withheld)
+                if kept != withheld:
+                    await free_all_but(kept, access, machine, server)
+                yield ruling.obstacle
+            elif unfilled(machine, reports):
+                yield None
+            else:
+                return
         await asyncio.sleep(_LOOK_S)
 
 
