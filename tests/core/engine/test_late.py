@@ -7,6 +7,7 @@ from itertools import product
 import numpy as np
 import pytest
 
+from skywatch.base.geo import distance_m, to_point
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import id_of
 from skywatch.core.intake.records import BACKLOG, joined
@@ -223,9 +224,18 @@ def test_copies_from_before_what_history_keeps_take_no_second_seq(late_s, back_s
     assert not stage.incidents
 
 
+def assert_placed_in_its_spoof_and_at_its_time(alert):
+    """A lone spool's counter proves no time, so the alert's is that of its message's arrival."""
+    assert 10 <= alert.spoofed_from - T0 < 30
+    assert (alert.true_lat, alert.true_lon) == pytest.approx(cruise(20), abs=0.1)
+    then, told = to_point(*cruise(alert.time - T0), 0), to_point(alert.true_lat, alert.true_lon, 0)
+    assert distance_m(then, told) < 1000 * alert.true_radius_km
+
+
 @pytest.mark.parametrize("numbered", [True, False], ids=["next in order", "passed"])
 def test_a_jump_that_comes_in_one_spool_after_another_opens_an_incident(numbered):
     stage = Stage().fly(0, 10).fly(60 if numbered else 45, 100)
+    honest = len(stage.frames)
     for receiver, t in product(range(8), np.arange(10, 30, 0.5)):
         if (receiver + 2 * t) % 7 < 5 and (2 * t % 10 or receiver == 7):
             how = {"late_s": 50 + 1.5 * receiver - t, "flags": BACKLOG}
@@ -233,8 +243,8 @@ def test_a_jump_that_comes_in_one_spool_after_another_opens_an_incident(numbered
     verdicts = stage.run()
     opened, *_, closed = stage.incidents
     (cause,) = (v for v in verdicts if v["id"] == opened.verdict_id)
-    assert cause["verdict"] != "clean" and 10 < cause["time"] - T0 < 30
-    assert (opened.true_lat, opened.true_lon) == pytest.approx(cruise(20), abs=0.1)
+    assert cause["verdict"] != "clean" and cause["frame"][8:22] in stage.frames[honest:]
+    assert_placed_in_its_spoof_and_at_its_time(opened)
     assert closed.state == "closed" and closed.incident == opened.incident
     assert len(first(verdicts)) + len(late(verdicts)) == len(set(stage.frames))
 
@@ -273,7 +283,7 @@ def test_a_jump_whose_late_verdicts_all_precede_its_third_spool_opens_an_inciden
     opened, closed = stage.incidents
     (cause,) = (v for v in late(verdicts) if v["id"] == opened.verdict_id)
     assert (opened.state, opened.time, closed.state) == ("opened", cause["time"], "closed")
-    assert (opened.true_lat, opened.true_lon) == pytest.approx(cruise(opened.time - T0), abs=0.1)
+    assert_placed_in_its_spoof_and_at_its_time(opened)
     assert len(first(verdicts)) + len(late(verdicts)) == len(set(stage.frames))
 
 

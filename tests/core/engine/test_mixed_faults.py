@@ -8,7 +8,6 @@ from dataclasses import replace
 
 import pytest
 
-from skywatch.testbed.simulator.simulation import START
 from tests.core.engine.mixtures import COSTS, SKY, WRONG, Mixture, calm, count, draw, run
 from tests.core.engine.worlds import World, replaying
 
@@ -38,19 +37,12 @@ def test_mixed_faults_break_no_more_promises_than_they_did(first):
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_with_no_fault_counters_prove_nearly_every_time_once_they_are_coupled(seed):
-    proven = (
-        f"select avg((time_basis = 'sent')::int) from dated where counted and sent > {START + 2}"
-    )
+def test_with_no_fault_counters_prove_nearly_every_time_even_from_a_cold_start(seed):
+    proven = "select avg((time_basis = 'sent')::int) from dated where counted"
     assert run(calm(seed)).sql(proven).fetchall()[0][0] > 0.99
 
 
-UNSEEN = pytest.mark.xfail(
-    reason="unseen-step-passes-for-proof", strict=True, raises=AssertionError
-)
-
-
-@pytest.mark.parametrize("seed", [7059, 6027, 10396, pytest.param(10485, marks=UNSEEN)])
+@pytest.mark.parametrize("seed", [7059, 6027, 10396, 10485, 10191, 20539, 20546])
 def test_restarts_slow_splinters_and_steps_give_no_false_time(seed):
     kinds = {kind: WRONG[kind] for kind in ("early", "before its run", "false sent")}
     assert not any(count(draw(seed), kinds).values())

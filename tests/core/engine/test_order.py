@@ -431,15 +431,19 @@ def test_a_lone_claim_from_behind_takes_a_seq_if_its_counter_shows_that_it_is_th
     assert bodies(stage.run()) == stage.frames
 
 
+TWO_QUEUED = {"by": [0, 1], "late_s": 30}
+
+
 @pytest.mark.parametrize(
     ("how", "time", "basis"),
     [
         pytest.param({}, 10, "sent", id="prompt"),
-        pytest.param({"late_s": 30, "flags": BACKLOG}, 10, "sent", id="an unbroken queue"),
-        pytest.param({"late_s": 30, "flags": BACKLOG | YOUNG}, 40, "arrived", id="a new one"),
+        pytest.param({"late_s": 30, "flags": BACKLOG}, 40, "arrived", id="one in a queue"),
+        pytest.param({**TWO_QUEUED, "flags": BACKLOG}, 10, "sent", id="two, unbroken"),
+        pytest.param({**TWO_QUEUED, "flags": BACKLOG | YOUNG}, 40, "arrived", id="two, unsure"),
         pytest.param({"late_s": 1, "clocked": False}, 11, "arrived", id="no steady counter"),
     ],
 )
 def test_a_time_is_that_of_sending_only_if_a_zero_and_a_second_sign_give_it(how, time, basis):
-    (verdict,) = Stage().fly(10, 10.5, by=[0], **how).run()
+    (verdict,) = Stage().fly(10, 10.5, **{"by": [0]} | how).run()
     assert (round(verdict["time"] - T0), verdict["time_basis"]) == (time, basis)

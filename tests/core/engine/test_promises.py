@@ -81,17 +81,16 @@ BREACHES = {
 }
 TOLD = """
     select avg((after_seq is not null)::int) from verdicts
-    where seq is null and bytes in (select bytes from copies where flags & 5 != 4)"""
-"""Of those that some copy dates. An undated message's place proves no `after_seq`."""
+    where seq is null and bytes in (select bytes from copies where flags & 5 != 4)
+    and (len(receptions) > 1 or aircraft not in (select bytes[3:8] from counts where sent > 1))"""
+"""Of those that can have two signs: a counter, and another or a place that keeps moving."""
 EARLY = "from paired where time < sent - if(time_basis = 'sent', 1, 0)"
 
 
 @pytest.fixture(scope="module", params=[(name, seed) for name in WORLDS for seed in SEEDS], ids=str)
 def world(request):
     name, seed = request.param
-    world = World(replace(WORLDS[name], seed=seed, world_seed=seed))
-    world.has_sick_clocks = name == "sick clocks"
-    return world
+    return World(replace(WORLDS[name], seed=seed, world_seed=seed))
 
 
 @pytest.mark.parametrize("both", [False, True], ids=["one connection", "two"])
@@ -108,12 +107,4 @@ def test_every_message_gets_one_verdict_in_a_lawful_order(world, fault, both):
         assert numbered < judged - 100
         if world.frames["clock"].any() or fault is cut_off:
             assert db.sql(TOLD).fetchall()[0][0] > 0.8
-    is_known = world.has_sick_clocks and fault is frozen and not both  # see the next test
-    only_bounds = " and time_basis = 'arrived'" * is_known
-    assert not db.sql(EARLY + only_bounds).fetchall()
-
-
-@pytest.mark.xfail(reason="step-in-stall-says-sent", strict=True, raises=AssertionError)
-def test_a_counter_that_steps_during_a_stall_gives_no_early_time():
-    world = World(replace(WORLDS["sick clocks"], seed=0, world_seed=0))
-    assert not run(world, frozen, both=False).sql(EARLY).fetchall()
+    assert not db.sql(EARLY).fetchall()

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.intake.beast import parse
-from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY
+from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY, YOUNG
 from tests.core.intake.streams import (
     START,
     counter,
@@ -234,3 +234,14 @@ def test_a_backlog_that_drains_at_a_radarcapes_rate_is_not_taken_for_one():
     flags, error = run(heard, stalled(heard, 20, 100, speed=50), counter(heard, 70))
     assert not np.any(flags & GPS_CLOCK)
     assert np.all(np.abs(error[20:]) < 0.2)
+
+
+@pytest.mark.parametrize(
+    ("rate", "speed", "unsure"), [(50, 1.3, False), (1, 1.3, True), (1, np.inf, False)]
+)
+def test_a_quiet_streams_lag_may_hide_a_step_until_it_has_caught_up(rate, speed, unsure):
+    heard = START + np.sort([*np.arange(0, 200, 1 / rate), 75.01])  # two end a queue
+    server_time = stalled(heard, 60, 75.1, speed)
+    flags, _ = run(heard, server_time, counter(heard))
+    assert set(flags[server_time - heard > 3] & YOUNG > 0) == {unsure}
+    assert not np.any(flags[heard > START + 150] & YOUNG)

@@ -21,6 +21,7 @@ from skywatch.core.engine.sequencing import (
     outvoting,
     pools,
     precedence,
+    proofs,
     redating,
     triage,
 )
@@ -96,6 +97,7 @@ def _judge_if_next(
     aircraft, tracks, message = sky.aircraft[slot], sky.tracks[slot], sky.messages[index]
     open_ = work.open[:count]
     if not message.placed:
+        proofs.take_in_again(message, sky.copies, tick.feeds)
         order = precedence.order_to_last(aircraft, message, sky.copies)
         if count < len(line):
             aside.outvote_before(sky, slot, line, message, open_, tick, work, out)

@@ -44,6 +44,7 @@ _DISORDER_LASTS_S, _ORDERED_FRAMES, _ECHO_S = 600.0, 64, 0.02
 _LEAST_QUEUE_S = 0.6  # less lag may be a wait for a flush
 _DRIFT = 300e-6  # how fast the floor may rise; real clocks reach 140 ppm
 _JUMP_BACK_S = 0.3
+_BUSY_S = 0.65  # in a longer gap, every aircraft in view has missed a beat
 _TOUCHING_S = queues.PROMPT_S
 _UNTOUCHED_FRAMES = 24  # by chance, all of fewer may have waited for their flushes
 _STEP_SHOWN_S = 0.5  # after the clock was seen to go back
@@ -68,6 +69,7 @@ TRACK = np.dtype(
         ("last_time", "f8"),
         ("leap_s", "f8"),  # the clock's latest long advance from one such frame to the next
         ("leapt", "f8"),  # its server time
+        ("gapped", "f8"),  # server time of the last frame that did not closely follow another
         ("orderly_from", "f8"),  # until this server time, its frames may come out of order
         ("changed", "f8"),  # server time at which the clock last moved
         ("clock", "i8"),
@@ -104,6 +106,9 @@ def read(track: Record, clock: int, time: float) -> float:
     """
     step, was_running = clock - track.clock, track.running
     track.running = step != 0 and track.clock != 0
+    step_s = _reading_s(track, clock) - _reading_s(track, track.clock)
+    if track.epoch and not -_ECHO_S < step_s < _BUSY_S:
+        track.gapped = time
     if step:
         track.clock, track.changed = clock, time
     elif time - track.changed > _JUMP_BACK_S and not was_running:
@@ -119,7 +124,7 @@ def read(track: Record, clock: int, time: float) -> float:
 @inner
 def forget(track: Record) -> None:
     track.epoch = track.former_epoch = track.run_frames = 0
-    track.gained_s = track.disorder_s = 0.0
+    track.gained_s = track.disorder_s = track.gapped = 0.0
 
 
 @inner
@@ -166,6 +171,13 @@ def is_racing(track: Record) -> bool:
 def may_have_stepped(track: Record, epoch: int) -> bool:
     """Whether a frame is of a run that went back, and has not become the floor yet."""
     return bool(epoch == track.run_epoch and track.run_frames and track.run_went_back)
+
+
+@inner
+def may_hide_step(track: Record, lag_s: float, time: float) -> bool:
+    """Whether a frame's lag may be a step in a gap of its stream, which has not caught up since."""
+    quiet = track.gapped > track.queue.empty_at - PAUSE_SHOWN_S
+    return bool(quiet and lag_s > _LEAST_QUEUE_S and time > track.queue.empty_at)
 
 
 @inner

@@ -276,7 +276,7 @@ def _judge(frame: Record, feed: Record, note: Record) -> tuple[float, int]:
             return 0.0, BACKLOG | young
         return _stored(batches.lag_of(feed.batch, note.place, time)), young
     flags = CLOCKED | (GPS_CLOCK if track.gps else 0) | (BACKLOG if lag_s > lag.LIVE_S else 0)
-    return _stored(lag_s), flags
+    return _stored(lag_s), flags | YOUNG * lag.may_hide_step(track, lag_s, time)
 
 
 @inner

@@ -57,7 +57,7 @@ BACKLOG: Final = 4
 HEARSAY: Final = 8
 """Not this site's own radio: an MLAT or UAT marker, one of several merged radios, or an echo."""
 YOUNG: Final = 16
-"""Its connection or its counter's run is new, and may lack a prompt frame: `lag_s` is unsure."""
+"""`lag_s` is unsure: its connection or its counter's run is new, or its stream may hide a step."""
 EXCESS: Final = 32
 """Beyond its feeder's limits on floods, or read after its revocation. It is not judged."""
 TURN: Final = 64

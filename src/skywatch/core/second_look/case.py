@@ -4,6 +4,7 @@ Learning is not bit-exact, and needs other aircraft, which the archive does not 
 case holds what was learned of the aircraft's hearers, as the calibration log does for a verdict.
 """
 
+import math
 from collections.abc import Iterator
 from typing import Final, NamedTuple
 
@@ -24,6 +25,7 @@ from skywatch.core.intake.records import Batch, empty_batch
 from skywatch.core.model.clocks import survey_of, surveyed_clocks
 from skywatch.core.model.model import Model
 from skywatch.core.model.zones import no_zones
+from skywatch.core.physics import FASTEST_M_S
 from skywatch.core.second_look.reordering import ticks
 
 FORMAT: Final = "case/1"
@@ -57,8 +59,14 @@ class Episode(NamedTuple):
     most_copies: int  # of any of those
 
     def alert(self, verdict_id: str, time: float) -> IncidentChange:
-        """A look's own verdicts are never issued, so its alert names one that was."""
-        return replace(self.last_alert, verdict_id=verdict_id, time=time, spoofed_until=self.until)
+        """A look's own verdicts are never issued, so its alert names one that was.
+
+        That one's time may be of its arrival, by when the aircraft had flown on.
+        """
+        alert = replace(self.last_alert, verdict_id=verdict_id, time=time, spoofed_until=self.until)
+        flown_km = 1e-3 * FASTEST_M_S * math.floor(abs(time - self.last_alert.time))
+        radius_km = alert.true_radius_km and alert.true_radius_km + flown_km
+        return replace(alert, true_radius_km=radius_km)
 
 
 def encode_case(case: Case) -> bytes:

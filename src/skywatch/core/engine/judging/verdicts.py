@@ -13,6 +13,7 @@ from skywatch.core.engine.outcome import TimeBasis, Verdict, VerdictRow
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.sequencing.records import MAX_COPIES, NONE, Message, Route
 from skywatch.core.intake.records import HEARSAY
+from skywatch.core.physics import FASTEST_M_S
 
 _ROUTE_LASTS_S = 60.0
 _EARSHOT_M = 600_000.0
@@ -108,6 +109,8 @@ def finish(
 ) -> None:
     _address(verdict, message.route)
     verdict.seq, verdict.callsign = message.seq, aircraft.callsign
+    waited_s = math.floor(max(verdict.time - message.claim.time, 0.0))  # if `time` is an arrival
+    verdict.true_radius_km += 1e-3 * FASTEST_M_S * waited_s
     message.judged, message.verdict, message.count_judged = True, verdict.verdict, message.count
     incidents.follow(aircraft.incident, verdict, offset_km, reason, issued, out)
 

@@ -64,7 +64,7 @@ def _sent_at(
 ) -> tuple[float, float]:
     if copy.flags & (BACKLOG | CLOCKED) == BACKLOG:
         return float(heard), UNKNOWN_AGE_S  # at the latest
-    delay_s, spread_s, zeroed = 0.0, UNKNOWN_SPREAD_S, False
+    delay_s, spread_s = 0.0, UNKNOWN_SPREAD_S
     if copy.receiver < len(feeds):
         feed = feeds[copy.receiver]
         detour_s = paths.detour_s(feed, copy.connection, heard - reading_s)
@@ -75,8 +75,9 @@ def _sent_at(
         else:
             delay_s = feed.delay_s + detour_s
             spread_s = max(feed.spread_s, _DETOUR_DOUBT * abs(detour_s))
-        zeroed = not feed.queued and abs(heard - delay_s - feed.zero - reading_s) < SAME_S
-    if copy.flags & YOUNG and not (zeroed and copy.lag_s < LONGEST_BATCH_S):
+        if abs(heard - delay_s - feed.zero - reading_s) < SAME_S:
+            return float(feed.zero + reading_s), spread_s
+    if copy.flags & YOUNG:
         spread_s = max(spread_s, UNKNOWN_SPREAD_S)
     return float(heard - delay_s), spread_s
 

@@ -242,7 +242,7 @@ def _is_one_too_many(track: Track, messages: Rows[Message], line: Array, place: 
         crowded_out |= collides(message, messages[index])
     for index in line[max(place - 1, 0) : place]:  # it may not outvote one that is just as weak
         other = messages[index]
-        waits = other.role == Role.CONTESTED.value and not other.dissents
+        waits = other.role == Role.CONTESTED.value and not other.dissents and other.witness != NONE
         crowded_out |= waits and message.claim.time - other.claim.time < _LEAST_APART_S
     return bool(crowded_out)
 

@@ -23,6 +23,7 @@ from skywatch.core.engine.sequencing import proofs
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S
 from skywatch.core.engine.sequencing.records import (
     ADRIFT_S,
+    LONGEST_BATCH_S,
     NONE,
     SETTLE_S,
     SURE_S,
@@ -301,7 +302,7 @@ def _keep_their_order(copy: Copy, other: Copy, undated: bool) -> bool:
 def _steps_between(copy: Copy, later: Copy) -> bool:
     """Whether intake saw the counter of their one stream go back."""
     if copy.flags & CLOCKED and later.flags & (CLOCKED | YOUNG) == YOUNG:
-        return not copy.flags & YOUNG
+        return bool(not copy.flags & YOUNG or copy.lag_s > LONGEST_BATCH_S)  # see `may_hide_step`
     return later.reading_s < copy.reading_s and later.heard > copy.heard
 
 

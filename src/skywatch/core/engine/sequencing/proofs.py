@@ -1,25 +1,28 @@
 """What the copies prove of when their message was sent: a span, from `since` to `until`.
 
-An arrival proves only "no later than this". A counter's zero gives a time, but the counter may have
-stepped back, which passes for lag. A copy that came promptly has no lag to mistake. Nor has an
-*unbroken* one: ingest, which sees a stream step, measured that lag on the zero's own connection.
+An arrival proves only "no later than this". A counter's zero gives a time, but a counter that has
+paused or stepped back gives an early one, which passes for lag. So that needs a second sign:
 
-| the message has | it was sent from | until |
-| --- | --- | --- |
-| no counter with a zero | any time | its first arrival |
-| one | that counter's time | its first arrival |
-| one whose copy came promptly | that counter's time | the same, plus its short lag |
-| two that agree, one of them prompt or unbroken | their time | the same |
+| the second sign | why the counter has not stepped |
+| --- | --- |
+| A copy came promptly. | It has no lag to mistake. |
+| Another counter agrees, and one of them is *unbroken*. | Two radios do not pause alike. |
+| Its place agrees, reckoned from a proven time. | A step does not move the aircraft. |
+
+Counters can step alike. But an unbroken one has not: ingest measured its lag on the zero's own
+connection, in a stream too busy to hide a step. See journal/two-signs.md.
 """
 
 import math
 from typing import Final
 
 from skywatch.base.jit import inner
+from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing.context import Feed
+from skywatch.core.engine.sequencing.dating import copy_sent_at
 from skywatch.core.engine.sequencing.records import LONGEST_BATCH_S, Message
-from skywatch.core.intake.records import HEARSAY, YOUNG
+from skywatch.core.intake.records import CLOCKED, HEARSAY, YOUNG
 from skywatch.core.intake.repeats import SAME_S
 
 APART_S: Final = 0.25
@@ -61,6 +64,15 @@ def take_in(message: Message, copy: Copy, feed: Feed, sent: float, measured: boo
 
 
 @inner
+def take_in_again(message: Message, copies: Rows[Copy], feeds: Rows[Feed]) -> None:
+    """If no zero has dated it. Its hearers may have got theirs while it waited."""
+    for copy in copies[message.copies : message.copies + message.count * (not message.counters)]:
+        if copy.flags & CLOCKED and copy.receiver < len(feeds):
+            sent = copy_sent_at(copy, feeds)[0]
+            take_in(message, copy, feeds[copy.receiver], sent, copy.lag_s <= LONGEST_BATCH_S)
+
+
+@inner
 def until(message: Message) -> float:
     """The time by which it was surely sent."""
     if not is_proven(message):
@@ -78,11 +90,7 @@ def is_proven(message: Message) -> bool:
 def bears_out(message: Message, placed: float, sure: bool) -> bool:
     """Whether its time may be published as that of its sending.
 
-    `placed` is the time that its place gives, or NaN. Another time shows that a lone counter may
-    have stepped after all. If it is `sure`, being reckoned from a proven time, it can stand in for
-    an unbroken connection.
+    `placed` is the time that its place gives, or NaN. It is `sure` if reckoned from such a time.
     """
-    apart_s = abs(placed - message.since)
-    second_sign = is_proven(message) or (message.unbroken and not apart_s > UNSEEN_STEP_S)
-    second_sign |= sure and apart_s < APART_S
+    second_sign = is_proven(message) or (sure and abs(placed - message.since) < APART_S)
     return second_sign and abs(message.claim.time - message.since) < UNSEEN_STEP_S

@@ -66,14 +66,16 @@ def find_gap(
         entries = work.entries[first:]
         by_time = _by_time(entries, time)
         if 0 < by_time < len(entries):
-            earlier, later = entries[by_time - 1], entries[by_time]
+            undecoded = entries[by_time].standing == chains.UNDECODED  # often, after a long gap
+            beside = min(by_time + undecoded, len(entries) - 1)
+            earlier, later = entries[by_time - 1], entries[beside]
             share, length_m = _along(earlier, later, message.body)
             slip_m = (share - (time - earlier.time) / (later.time - earlier.time)) * length_m
             fits = abs(slip_m) < _SLIP_M + _bend_m(share, later.time - earlier.time)
             if fits and _is_between(share, length_m, message.clocked):
                 placed = time + slip_m / length_m * (later.time - earlier.time)
                 placed = placed if _is_between(share, length_m, False) else math.nan
-                return Gap(entries, by_time, time, placed, True, by_time)
+                return Gap(entries, by_time, time, placed, True, beside)
             if not math.isnan(share):  # on their line but elsewhere, so one of the times is wrong
                 by_time = NONE
     first = chains.read_numbered(pages, aircraft, -math.inf, work.cursor, work.entries)
@@ -99,7 +101,7 @@ def after_seq(gap: Gap, aircraft: Aircraft, message: Message) -> int:
     if message.timed and aircraft.unproven_until < time - _LEAST_APART_S:
         after = _by_time(gap.entries, time)
     agreed = abs(gap.placed - time) < _ROOM_S and gap.on_path
-    steady = message.timed or (message.prompt and message.spread_s < SURE_S)
+    steady = message.timed or message.unbroken or (message.prompt and message.spread_s < SURE_S)
     if agreed and steady and aircraft.unordered_at < time:
         after = gap.after
     if after == NONE or after == len(gap.entries):

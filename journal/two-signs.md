@@ -1,0 +1,45 @@
+# When a counter's time may be called `sent`
+
+**The problem.** `time_basis` says `sent` only if `time` is within 1 s of the sending. A copy that waited in a queue looks just like one whose counter has paused or stepped back, and we had believed such a counter unless something spoke against it.
+An early run of 600 worlds of mixed faults had 1,566 false `sent`. Later changes to the zeros had left 33 in the 453 of those that we ran again, and 416 in two known seeds.
+
+## Which signs hold
+
+A throwaway build wrote each verdict's signs beside it. No verdict with a prompt copy was false, among 460,000. Every false one had waited, and its counter had stepped in a gap of a quiet stream.
+We then replayed rules over those records, without the engine. *Mixed* is about 210 worlds, with the known seeds. *Stressed* is 75 more, all with queues and with counters that go back alike.
+
+| a copy that waited is `sent` if | mixed: `sent` | false | stressed: `sent` | false |
+| --- | --- | --- | --- | --- |
+| ingest measured its lag, or its place agrees (the old rule) | 92.9% | 445 | 85.7% | 26 |
+| never | 77.4% | 0 | 54.4% | 0 |
+| two counters agree, and ingest measured one's lag | 81.2% | 159 | 61.7% | 3 |
+| its place agrees to 0.25 s, reckoned from a `sent` message | 87.7% | 0\* | 73.6% | 0\* |
+| the same, to 0.7 s | 88.1% | 1\* | 74.3% | 1\* |
+| no place has contradicted its counter for 25 s | 90.3% | 2\* | 80.4% | 2\* |
+| the same, for 10 s | 91.4% | 69\* | 84.0% | 5\* |
+
+\* Less up to 17 late verdicts on repeated bytes, which the replay had paired with the wrong sending.
+
+So a place is a true second sign, and a second counter is not, if both have stepped alike. Doubt that lapses only makes the fault rarer.
+
+## The rule
+
+Places alone are not enough for users. A spoofed, frozen or newly heard aircraft has no place to reckon from, so after any plain stall its times would be those of arrival. That rule failed 26 tests of backlogs.
+So we asked why two counters had been wrong. A stream shows a step back by itself, unless the step falls in a longer gap between its frames. Real feeds bring tens of frames a second, and have no such gaps.
+
+- Ingest marks a copy that waited in a stream with gaps of over a beat, until that stream has caught up with its floor. Only the others are *unbroken*.
+- Two counters that agree prove a time if one is unbroken. [Both may still have paused alike](bugs/radios-pause-alike.md).
+- One counter needs a place, since a radio that pauses leaves no gap in its counter.
+
+## The first second
+
+With no fault, 98.9% of the messages that a counter heard were `sent`, in 12 skies of 100 s from a cold start. The rest came before the first zeros. But those messages wait a second for their verdicts anyway, so their copies are now read again when they are judged. That gives 99.8%.
+
+## What failed
+
+- **Dropping the test that ingest measured the lag**, along with the pair of counters. A copy that its own zero had redated then passed for prompt, which gave 72 false times in 116 worlds.
+- **Measuring gaps between the frames that the floor explains.** A stream whose rate was doubted for a while then had a gap for good. Gaps are now between raw readings.
+
+## Wrong guesses
+
+We expected `arrived` to be the answer that is safe in every sky. It is not: an arrival can be after [an earlier one that a cut-off node holds](bugs/first-arrival-held-back.md). So each proof that we give up has a cost in another promise.
