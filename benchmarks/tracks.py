@@ -40,6 +40,9 @@ from skywatch.testbed.simulator.simulation import START, Simulation
 from skywatch.testbed.simulator.squitter import write_frame
 
 _NO_FIX = replace(SCENARIOS["no-fix"], turning=0.4, duration_s=330, other_frames=1)
+_COAST = replace(
+    _NO_FIX, receivers=14, coast_km=1200, aircraft=160, jamming=Jamming(aircraft=30, no_fix=1)
+)
 CASES = {
     "no-fix": _NO_FIX,
     "spoofed": replace(_NO_FIX, jamming=Jamming()),
@@ -49,9 +52,9 @@ CASES = {
     "false-altitude": replace(_NO_FIX, jamming=Jamming(Attack(Spoof.ALTITUDE, 5))),
     "careless": replace(_NO_FIX, rounded=1, vague=1 / 6, wrong_heights=0.75),
     "sick": replace(_NO_FIX, faults_per_hour=12.5, liars=0.03, misplaced=0.05, merged=0.01),
-    "coast": replace(
-        _NO_FIX, receivers=14, coast_km=1200, aircraft=160, jamming=Jamming(aircraft=30, no_fix=1)
-    ),
+    "coast": _COAST,
+    "unkind-coast": replace(_COAST, hardships=("slips", "warming", "echoes", "sites")),
+    "warming-coast": replace(_COAST, hardships=("warming",), clock_wander=3),
     "town": replace(
         _NO_FIX, receivers=12, town_km=4, aircraft=100, jamming=Jamming(aircraft=20, no_fix=1)
     ),

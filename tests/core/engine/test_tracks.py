@@ -27,6 +27,7 @@ from tests.core.engine.stage import (
 from tests.core.engine.test_true_position import turning
 from tests.support.skies import distance_km
 
+ALL_DIRECT = 2**32 - 1
 TYPE_CODE_0 = unplaced_body(0, HEIGHT_M, 0)
 
 
@@ -176,6 +177,7 @@ def test_no_claim_moves_a_suspects_point():
 
 def test_three_hearers_give_a_verdict_its_true_position_and_its_route():
     stage = Jammed().fly(0, 40, lambda t: cruise(t, 0, 60), by=(0, 3, 5))
+    stage.model.clocks["direct"] = ALL_DIRECT
     points = stage.points()
     last = [row for each in stage.outcomes for row in each.verdicts][-1]
     assert len(points) > 10 and last["true_radius_km"] < 0.5
@@ -201,7 +203,7 @@ def test_three_hearers_that_a_false_altitude_would_explain_do_not_move_the_aircr
     stage, truth, sites = Jammed(), passing_by(25, -8), [near(-20, 5), near(0, -15), near(20, 10)]
     stage.model = Model.blank(make_sites([*"abc"], *zip(*sites, strict=True), 100.0))
     stage.trust_clocks()
-    stage.model.clocks["direct"] = 2**32 - 1  # or an echo would explain it too
+    stage.model.clocks["direct"] = ALL_DIRECT  # or an echo would explain it too
     for t in np.arange(0, 150, 0.5):
         stage.send(t, truth(t), truth(t), range(3), alt_m=max(HEIGHT_M - 80 * t, 3000))
     if points := stage.points():
@@ -304,6 +306,7 @@ def spoofed_too_low(hearers, alt_m):
     lat, lon = zip(*(near(*site) for site in sites), strict=True)
     stage.model = Model.blank(make_sites([*"abcde"], lat, lon, 100.0))
     stage.trust_clocks()
+    stage.model.clocks["direct"] = ALL_DIRECT
     truths = [passing_by(75 * np.cos(k), 75 * np.sin(k), 2 * k) for k in range(12)]
     for k, truth in enumerate(truths):
         stage.fly(0, 60, passing_by(3 * k, 0), truth, range(hearers), alt_m=alt_m, head=HEAD + k)

@@ -4,7 +4,7 @@
 | --- | --- |
 | while it is low, has never changed, and follows no fix | it changes |
 | once a false one would explain a suspect's ranges | four ranges no longer say so |
-| once it leaps, or arrival times keep fitting another height far better | the track ends |
+| once it leaps, or five ranges keep fitting another height far better | the track ends |
 """
 
 import math
@@ -62,7 +62,7 @@ def weigh(belief: Belief, place: Point, ranges: Rows[Range], count: int, time: f
         told_chi2, free_chi2 = rg.solve(told, FREE_M2)[2], rg.solve(free, FREE_M2)[2]
         against = min(told_chi2 - free_chi2, _LOUDEST_CHI2) * (free_chi2 < 0.5 * told_chi2)
         belief.altitude_misfit += _MISFIT_GAIN * (against - belief.altitude_misfit)
-        if belief.altitude_misfit > _MOST_MISFIT:
+        if belief.altitude_misfit > _MOST_MISFIT and count > 4:  # of four, one may be mistimed
             refute(belief)
 
 
@@ -138,6 +138,14 @@ def sigma_m(belief: Belief, time: float) -> float:
     """Of its height at this time, going by the last altitude that was used."""
     unreported_s = abs(time - belief.altitude_time)
     return float(_WEATHER_M + _WEATHER_SHARE * belief.altitude_m + _CLIMB_M_S * unreported_s)
+
+
+@inner
+def prior_m(belief: Belief, height_m: float, time: float) -> tuple[float, float]:
+    """How far above this height its altitude alone puts it, and the sigma of that."""
+    if sigma_m(belief, time) < ANY_SIGMA_M:
+        return belief.altitude_m - height_m, sigma_m(belief, time)
+    return ANY_M - height_m, ANY_SIGMA_M
 
 
 @inner

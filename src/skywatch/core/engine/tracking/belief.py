@@ -14,7 +14,7 @@ from skywatch.base.jit import inner
 from skywatch.core.engine.judging.timing import fix, mirror
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.doubts import square
-from skywatch.core.engine.tracking import altitude, blame, finding, second_place
+from skywatch.core.engine.tracking import altitude, blame, exposure, finding, second_place
 from skywatch.core.engine.tracking import flight as flights
 from skywatch.core.engine.tracking.flight import Flight
 from skywatch.core.engine.tracking.kalman import EAST, NORTH, SPEED, UP
@@ -92,7 +92,7 @@ def place_at(belief: Belief, time: float) -> tuple[Point, float]:
         return place, math.inf
     elsewhere_m = max(belief.image_m * (not belief.knows_side), belief.second_m)
     radius_m = math.sqrt(square(_radius_m(flight, abs(step_s)), altitude.doubt_m(belief)))
-    radius_m += elsewhere_m
+    radius_m = math.sqrt(square(radius_m, exposure.radius_m(flight.exposure))) + elsewhere_m
     if rival.time:
         apart_m = distance_m(place, flights.place(rival))
         radius_m = max(radius_m, apart_m + _radius_m(rival, abs(step_s)))
@@ -245,17 +245,20 @@ def _offer(
     height_m2 = flights.covariance(flight, UP, UP)
     room_m2 = max(altitude.ANY_SIGMA_M * altitude.ANY_SIGMA_M - height_m2, 0.0)
     flights.fly_on(ahead, time, min(climb_m2_s * abs(time - flight.time), room_m2))
-    chi2 = _try(count, tick)
+    chi2, used = _try(count, tick), count
     if not chi2 < _most_chi2(count) and count > 4:
         sigma_m = flights.sigma(ahead, EAST)
         sums, centre = rg.total(ranges, count)
         worst = rg.worst_range(ranges, count, sums, centre, sigma_m * sigma_m)[0]
         rg.swap(ranges, worst, count - 1)
-        chi2 = _try(count - 1, tick)
+        used -= 1
+        chi2 = _try(used, tick)
     if not chi2 < _most_chi2(count):
         return chi2
     if _is_too_fast(trials[1]):
         return math.inf
+    higher_m, sigma_m = altitude.prior_m(belief, ahead.height_m, time)
+    exposure.note(trials[1].exposure, ranges[:used], higher_m, sigma_m, abs(time - flight.time))
     belief.flights[which] = trials[1]
     return chi2
 

@@ -16,6 +16,7 @@ from skywatch.core.engine.judging.timing import doubts, seams
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.ranges import Range
 from skywatch.core.engine.tracking import kalman
+from skywatch.core.engine.tracking.exposure import Exposure
 from skywatch.core.engine.tracking.kalman import ACCELERATION, EAST, NORTH, SPEED, UP, Estimate
 
 
@@ -30,6 +31,7 @@ class Flight(Row):
     pace: Float64  # frames a second, lately
     steady: Estimate
     turning: Estimate
+    exposure: Exposure
 
 
 FLIGHT = dtype_of(Flight)
@@ -51,6 +53,7 @@ def start(flight: Flight, place: Point, radius_m: float, height_m2: float, time:
     flight.x, flight.y, flight.z = place
     flight.time, flight.height_m, flight.pace = time, rg.altitude_m(place), 0.0
     flight.turning_share, flight.misfit = _TURN_LASTS_S / (_TURN_LASTS_S + _STEADY_LASTS_S), 1.0
+    flight.exposure.frames = 0.0
     for estimate in (flight.steady, flight.turning):
         kalman.clear(estimate, UP, height_m2)
         for axis in (EAST, NORTH):

@@ -42,6 +42,12 @@ def slips_often(clock: Record) -> bool:
 
 
 @inner
+def unseen_m(clock: Record, east: float, north: float) -> float:
+    """The most that a range can come to be out gradually, while aircraft vouch for its clock."""
+    return ECHO_M if slips_often(clock) else echo_m(clock, east, north)
+
+
+@inner
 def any_slips_often(ranges: Rows[Range]) -> bool:
     often = False
     for entry in ranges:

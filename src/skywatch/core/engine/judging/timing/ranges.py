@@ -275,9 +275,18 @@ def total(ranges: Rows[Range], count: int) -> tuple[Sums, Centre]:
 @inner
 def share(ranges: Rows[Range], index: int, centre: Centre) -> Sums:
     """What the total would lose without this range."""
+    east, north, residual_m, weight = against_others(ranges, index, centre)
+    return term(east, north, residual_m, weight)
+
+
+@inner
+def against_others(
+    ranges: Rows[Range], index: int, centre: Centre
+) -> tuple[float, float, float, float]:
+    """Its direction and residual, less what all ranges share, and the weight that those have."""
     entry = ranges[index]
     tilt_m = entry.tilt_m - centre[4]
-    return term(
+    return (
         entry.east - centre[1] - centre[6] * tilt_m,
         entry.north - centre[2] - centre[7] * tilt_m,
         entry.residual_m - centre[3] - centre[8] * tilt_m,
