@@ -53,7 +53,6 @@ def test_nor_do_they_believe_it_at_first():
     assert len(sigmas) < 20 and (sigmas < 3).all()
 
 
-@pytest.mark.xfail(reason="late-district-believes-offset", strict=True)
 def test_nor_does_any_one_clock():
     assert not any(map(len, mistimed_in_a_hundred_districts()))
 

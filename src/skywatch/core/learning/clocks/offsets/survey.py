@@ -23,6 +23,8 @@ _LONGEST_WAIT_S: Final = 40.0
 _PATIENCE_S: Final = 15.0  # for a first result, before clocks are acquired without one
 _HELD_S: Final = 1.5  # no clock is acquired until the next call has decided again
 _SURVEYS_A_SECOND: Final = 12
+_FIRST_SURVEYS_A_SECOND: Final = 48
+"""No clock comes before its district's first, and until then the calibrator has little to do."""
 
 
 class _Finding(NamedTuple):
@@ -115,20 +117,21 @@ class Surveyor:
             np.bincount(self._home, each, len(self._districts)) for each in (heard, heard & ~fresh)
         )
         active = sorted(np.flatnonzero(hearing), key=lambda row: self._districts[row].surveyed)
-        again, urgent, routine = [], [], []
+        again, first, urgent, routine = (list[_District]() for _ in range(4))
         for row in active:
             district = self._districts[row]
             district.starved = starved[row] > _STARVED_SHARE * hearing[row]
             if district.undecided and district.surveyed == district.first_tried:
                 again.append(district)  # it may only have had too little traffic yet
             elif (district.starved or district.offset_until > now) and district.due <= now:
-                urgent.append(district)
+                (first if district.first_tried > now else urgent).append(district)
             elif district.surveyed + _ROUTINE_EVERY_S <= now:
                 routine.append(district)
+        chosen = again + first[:_FIRST_SURVEYS_A_SECOND] + urgent[:_SURVEYS_A_SECOND]
         if now < self._routine_at:
-            return again + urgent[:_SURVEYS_A_SECOND]
+            return chosen
         self._routine_at = now + 2.0
-        return again + urgent[:_SURVEYS_A_SECOND] + routine[:1]
+        return chosen + routine[:1]
 
     def _survey(self, district: _District, window: Window, tracks: Array, now: float) -> None:
         members = _members(district, tracks, now)
