@@ -66,7 +66,7 @@ async def measure(scenario, lagging, behind_s):
                 now, own = waiting.popleft()
                 model = next(model for made, model in reversed(models) if made <= now)
                 outcome, training = engine.tick(own, model, now, bus.now)
-                await sender.send(now, scenario.receivers, training, engine.listening.spans)
+                await sender.send(now, model.sites, training, engine.listening.spans)
                 counts["incidents"] += sum(each.state == "opened" for each in outcome.incidents)
                 if now > START + LEARNING_S:
                     counts[kind] += len(outcome.verdicts)

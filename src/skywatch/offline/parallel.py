@@ -21,7 +21,7 @@ from skywatch.core.engine.sharding import shard_of
 from skywatch.core.engine.snapshot import Snapshot
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.quarantine import Reason
-from skywatch.core.learning.teacher import Calibrator, Learner
+from skywatch.core.learning.regions.together import Calibrators, Learners
 from skywatch.core.model.model import Model
 from skywatch.offline.looking_back import LookingBack, Looks
 from skywatch.offline.pipeline import NO_FRAMES, Pipeline
@@ -128,15 +128,15 @@ class _Line:
         model: Model,
         intake: Intake,
         engine: LookingBack,
-        calibrator: Calibrator,
-        learner: Learner,
+        calibrator: Calibrators,
+        learner: Learners,
     ) -> None:
         first, snapshot = Parcel[Model]().put(model), Parcel[Snapshot]().put(engine.snapshot())
         self._shards = [workers.house(Shard, first, snapshot, i, shards) for i in range(shards)]
         self.intake = workers.house(Parcel[Intake]().put(intake).get)
         self._dealer = workers.house(Dealer, Parcel[Looks]().put(engine.looks))
         self._gatherer = workers.house(Gatherer)
-        states = [Parcel[Calibrator | Learner]().put(each) for each in (calibrator, learner)]
+        states = [Parcel[Calibrators | Learners]().put(each) for each in (calibrator, learner)]
         self._teachers = [
             workers.house(Teacher, first, states["cells" in parts], parts) for parts in _TEACHERS
         ]

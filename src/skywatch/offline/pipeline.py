@@ -15,7 +15,7 @@ from skywatch.core.engine.samples import Training
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.quarantine import Reason
 from skywatch.core.intake.records import FRAME, TICK_S, Batch
-from skywatch.core.learning.teacher import Calibrator, Learner
+from skywatch.core.learning.regions.together import Calibrators, Learners
 from skywatch.core.model.model import Model
 from skywatch.offline.looking_back import LookingBack
 
@@ -27,7 +27,7 @@ class Pipeline:
 
     def __init__(self, model: Model) -> None:
         self.model, self.intake, self._engine, self._tick = model, Intake(), LookingBack(), -1
-        self._calibrator, self._learner = Calibrator(model), Learner(model)
+        self._calibrator, self._learner = Calibrators(model), Learners(model)
         self._unstudied: list[Training] = []
         self._published: dict[str, Any] = {}
 

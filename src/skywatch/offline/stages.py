@@ -17,7 +17,7 @@ from skywatch.core.engine.sharding import shard_of
 from skywatch.core.engine.snapshot import Snapshot
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import Batch
-from skywatch.core.learning.teacher import Calibrator, Learner
+from skywatch.core.learning.regions.together import Calibrators, Learners
 from skywatch.core.model.model import Model
 from skywatch.offline.looking_back import Looks, Reviewed
 from skywatch.offline.workers import Parcel
@@ -116,11 +116,11 @@ def _joined(*outcomes: Outcome) -> Outcome:
 
 class Teacher(Holder):
     def __init__(
-        self, model: Parcel[Model], teacher: Parcel[Calibrator | Learner], parts: frozenset[str]
+        self, model: Parcel[Model], teacher: Parcel[Calibrators | Learners], parts: frozenset[str]
     ) -> None:
         super().__init__(model)
         self._teacher = teacher.get()
-        if isinstance(self._teacher, Calibrator):
+        if isinstance(self._teacher, Calibrators):
             self._teacher.parts = parts
 
     def study(self, lesson: Lesson, now: float, parts: Parts) -> None:

@@ -14,6 +14,7 @@ from skywatch.core.learning.figures import Recollection
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RadioState
 from skywatch.core.model.sites import make_sites
+from skywatch.live.learning.pool import Pool
 from skywatch.live.learning.volunteers import Desk
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import FAR_AIRPORT, SCENARIOS, Attack, Spoof
@@ -110,7 +111,7 @@ def test_a_height_in_feet_is_told_on_probation_and_after_it():
     pipeline = Pipeline(model_of((ids, lat, lon, alt_m + 3000 * is_wrong), newcomers))
     judged(pipeline, (second.frames for second in simulation))
     node = SimpleNamespace(now=lambda: START + 150)
-    desk = Desk(node, pipeline._calibrator.auditions, lambda: pipeline.model)
+    desk = Desk(Pool(node, lambda: None), pipeline._calibrator.auditions, lambda: pipeline.model)
     heights_m = np.array([desk._dossier(row).height_m for row in range(len(ids))], float)
     told = np.flatnonzero(np.isfinite(heights_m))
     assert is_wrong[told].all() and set(np.isin(told, newcomers)) == {True, False}

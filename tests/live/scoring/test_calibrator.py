@@ -9,7 +9,7 @@ from skywatch.cluster.logs import CALIBRATION
 from skywatch.cluster.registry import Change
 from skywatch.core.model.clocks import ClockState
 from skywatch.history.models.parts import Models
-from skywatch.live.learning.calibrator import _Tenure
+from skywatch.live.learning.calibrator import _Student
 from tests.live.scoring.world import SKY, Cluster, receivers
 from tests.storage.log.fake import simulate
 
@@ -55,16 +55,16 @@ def test_a_standby_that_has_learned_nothing_takes_over_with_every_clock():
 
 
 def test_one_that_cannot_keep_up_says_so_and_keeps_its_clocks_fresh(monkeypatch):
-    cost, studied, study, revise = [0.0], set(), _Tenure.study, _Tenure.revise_if_due
+    cost, studied, study, revise = [0.0], set(), _Student.study, _Student.revise_if_due
 
-    def counted(self, training, spans, now):
+    def counted(self, training, spans, model):
         studied.add(int(training.prompt.messages["time"].max(initial=0)))
-        study(self, training, spans, now)
+        study(self, training, spans, model)
 
     async def slowly(self, *arguments):
         await asyncio.sleep(cost[0] * len(studied - {0}))
         studied.clear()
-        await revise(self, *arguments)
+        return await revise(self, *arguments)
 
     async def scenario(world):
         cluster, models = Cluster(world), Models(world.store())
@@ -80,6 +80,6 @@ def test_one_that_cannot_keep_up_says_so_and_keeps_its_clocks_fresh(monkeypatch)
         await asyncio.sleep(12)
         assert not node.alarms
 
-    monkeypatch.setattr(_Tenure, "study", counted)
-    monkeypatch.setattr(_Tenure, "revise_if_due", slowly)
+    monkeypatch.setattr(_Student, "study", counted)
+    monkeypatch.setattr(_Student, "revise_if_due", slowly)
     simulate(scenario, 8)

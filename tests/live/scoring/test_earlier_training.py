@@ -11,7 +11,7 @@ from skywatch.core.engine.judging.listening import SPAN
 from skywatch.core.engine.samples import SAMPLED_COPY
 from skywatch.live.scoring.training import FOR_CALIBRATOR, Receiver, Sender
 from skywatch.storage.log import Inbox, Message
-from tests.live.scoring.test_training import NOW, one_message
+from tests.live.scoring.test_training import NOW, SITES, one_message
 from tests.storage.log.fake import World
 
 RELEASED = Path(__file__).with_name("note-of-2335af33.bin").read_bytes()
@@ -22,7 +22,7 @@ async def notes_sent():
     bus = World(0).store().bus
     async with bus.subscribe(FOR_CALIBRATOR) as inbox:
         sender = Sender(bus, Shard(0, 0, 1), lambda: NOW)
-        await sender.send(NOW, 9, one_message(3, 4), np.zeros(9, SPAN))
+        await sender.send(NOW, SITES, one_message(3, 4), np.zeros(9, SPAN))
         return [(await anext(inbox)).data, *(message.data for message in inbox.drain())]
 
 

@@ -6,6 +6,7 @@ import pytest
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.judging.listening import SPAN
 from skywatch.core.engine.samples import SAMPLE, SAMPLED_COPY, Samples, no_training
+from skywatch.core.model.sites import make_sites
 from skywatch.live.scoring import training as training_module
 from skywatch.live.scoring.training import (
     FOR_CALIBRATOR,
@@ -19,6 +20,7 @@ from skywatch.storage.log import Inbox, Message
 from tests.storage.log.fake import World
 
 NOW = 1.8e9
+SITES = make_sites([*"abcdefghi"], range(9), range(9), 0.0)
 
 
 def one_message(*receivers):
@@ -31,10 +33,10 @@ async def test_a_second_of_samples_goes_as_one_note_and_an_empty_second_as_none(
     bus, spans = World(0).store().bus, np.zeros(9, SPAN)
     async with bus.subscribe(FOR_CALIBRATOR) as inbox:
         sender, receiver = Sender(bus, Shard(0, 0, 1), lambda: NOW), Receiver(inbox)
-        await sender.send(NOW, 9, no_training(), spans)
-        await sender.send(NOW + 0.4, 9, one_message(1, 2), spans)
-        await sender.send(NOW + 1.0, 9, one_message(3, 4, 5), spans)
-        await sender.send(NOW + 2.0, 9, no_training(), spans)
+        await sender.send(NOW, SITES, no_training(), spans)
+        await sender.send(NOW + 0.4, SITES, one_message(1, 2), spans)
+        await sender.send(NOW + 1.0, SITES, one_message(3, 4, 5), spans)
+        await sender.send(NOW + 2.0, SITES, no_training(), spans)
         await receiver.wait()
         ((training, _),) = receiver.drain(9)
     assert receiver.now == NOW + 1.0
@@ -45,7 +47,7 @@ async def test_a_second_of_samples_goes_as_one_note_and_an_empty_second_as_none(
 async def test_the_end_of_a_backlog_goes_at_once_and_later_samples_wait_again():
     sender = Sender(shards := Shards(1), Shard(0, 0, 1), lambda: NOW + 4.7)
     for row, at_s in enumerate([1.0, 4.2, 4.6, 4.7]):
-        await sender.send(NOW + at_s, 9, one_message(row), np.zeros(9, SPAN))
+        await sender.send(NOW + at_s, SITES, one_message(row), np.zeros(9, SPAN))
     taught = [each.prompt.copies["receiver"].tolist() for each, _ in shards.receiver.drain(9)]
     assert taught == [[0], [1], [2]]
 
@@ -71,7 +73,7 @@ class Shards:
     async def send(self, shards, seconds, empty=False):
         for shard, second in product(shards, seconds):
             samples = no_training() if empty else one_message(second, shard)
-            await self.senders[shard].send(NOW + second, 9, samples, np.zeros(9, SPAN))
+            await self.senders[shard].send(NOW + second, SITES, samples, np.zeros(9, SPAN))
 
     def taught(self):
         return [tuple(each.prompt.copies["receiver"]) for each, _ in self.receiver.drain(9)]

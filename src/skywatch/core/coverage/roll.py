@@ -65,6 +65,15 @@ class Roll:
         sites = make_sites([""] * len(sightings), sightings["lat"], sightings["lon"], heights_m)
         self._places.append(np.column_stack([sites.places[axis] for axis in "xyz"]))
 
+    def hand_over(self) -> Array:
+        """The places that it has noted since the last call, thinned out."""
+        places = [self._places.popleft() for _ in range(len(self._places))]
+        return _apart(np.concatenate([np.zeros((0, 3)), *places]))
+
+    def take_over(self, places: Array) -> None:
+        """Note those that another roll has handed over."""
+        self._places.append(places)
+
     def call(self, model: Model, sending: Array, connected: Array) -> None:
         """One round. The two masks mark the receivers that were so at any time in it."""
         if not self._survey or len(self._survey.sites.ids) != len(model.sites.ids):
@@ -108,8 +117,7 @@ class Roll:
 
     def _aircraft(self) -> Array:
         """Returns ECEF and heights. An outage hides its own aircraft, so earlier rounds count."""
-        places = [self._places.popleft() for _ in range(len(self._places))]
-        self._skies.append(_apart(np.concatenate([np.zeros((0, 3)), *places])))
+        self._skies.append(self.hand_over())
         points = _apart(np.concatenate([*self._skies][::-1]))
         return np.column_stack([points, _heights_m(points)])
 

@@ -169,7 +169,7 @@ class Engine:
 
     def _tick_at(self, model: Model, now: float, issued: float) -> Tick:
         return Tick(
-            float(now), float(issued), model.sites.places, model.clocks, self._feeds,
+            float(now), float(issued), model.sites.places, model.all_clocks, self._feeds,
             self.listening.spans, self._crowd, self._scratch, model.zones,
         )  # fmt: skip
 

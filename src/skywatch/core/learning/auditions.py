@@ -17,6 +17,7 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.samples import DOUBTED, HEIGHTLESS, Samples, Training
 from skywatch.core.intake.records import HEARSAY
+from skywatch.core.learning.regions.region import Region, only
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 
@@ -67,8 +68,8 @@ class Audition(NamedTuple):
 
 
 class Auditions:
-    def __init__(self, rows: Array) -> None:
-        self.rows = rows  # of the receivers on probation
+    def __init__(self) -> None:
+        self.rows: Array = np.zeros(0, np.int64)  # of the receivers on probation
         self._echoes: deque[Array] = deque()
 
     def take_out(self, training: Training, model: Model) -> Training:
@@ -79,14 +80,18 @@ class Auditions:
             self._echoes.append(echoes)
             while self._echoes[0]["time"][0] < echoes["time"][0] - _KEPT_S:
                 self._echoes.popleft()
-        prompt, settled = (_without(s, self.rows) for s in (training.prompt, training.settled))
+        prompt, settled = (
+            only(each, ~np.isin(each.copies["receiver"], self.rows))
+            for each in (training.prompt, training.settled)
+        )
         return training._replace(prompt=prompt, settled=settled)
 
-    def with_shares(self, clocks: Array) -> Array:
+    def with_shares(self, clocks: Array, region: Region) -> Array:
         """However many they are, newcomers cannot swamp the calibrator with samples."""
         if len(self.rows):
             clocks = clocks.copy()
-            clocks["share"][self.rows] = min(_SAMPLED_WHOLLY / len(self.rows), 0.5)
+            share = min(_SAMPLED_WHOLLY / len(self.rows), 0.5)
+            clocks["share"][region.numbers_of(self.rows)] = share
         return clocks
 
     def recent(self, now: float) -> Array:
@@ -191,13 +196,3 @@ def _echoes(samples: Samples, rows: Array, clocks: Array) -> Array:
     echoes["sent_m"] = np.where(timer[of[own]] >= 0, LIGHT_M_S * arrival_s - flight_m, np.nan)
     echoes["island"] = clock["island"]
     return echoes
-
-
-def _without(samples: Samples, rows: Array) -> Samples:
-    messages, copies = samples
-    kept = ~np.isin(copies["receiver"], rows)
-    of = np.repeat(np.arange(len(messages)), messages["count"])
-    counts = np.bincount(of[kept], minlength=len(messages))
-    messages, counts = messages.compress(counts > 0), counts[counts > 0]
-    messages["first"], messages["count"] = np.cumsum(counts) - counts, counts
-    return Samples(messages, copies.compress(kept))

@@ -13,6 +13,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 
 WINDOW: Final = 10
 """Messages in a tally. It is even, because transponders alternate between two antennas."""
@@ -94,13 +95,19 @@ def blank_cells(count: int) -> Cells:
 
 def remap(cells: Cells, old_rows: Array) -> Cells:
     """The cells of another receiver list, given each one's row in the old list, or -1."""
-    blank, stretch = blank_cells(1), np.ones((len(cells.coverage) + 1, SECTORS), np.float32)
-    stretch[: len(cells.stretch)] = cells.stretch
+    blank = blank_cells(1)
+    stretch = np.vstack([stretches(cells), stretches(blank)])
     return cells._replace(
         stretch=stretch[old_rows] if len(cells.stretch) else NO_SHADES,
-        coverage=np.append(cells.coverage, blank.coverage)[old_rows],
+        coverage=join([cells.coverage, blank.coverage]).take(old_rows),
         experience=np.vstack([cells.experience, blank.experience])[old_rows],
     )
+
+
+def stretches(cells: Cells) -> Array:
+    """Its `stretch`, with a row for every receiver."""
+    lacking = len(cells.coverage) - len(cells.stretch)
+    return np.pad(cells.stretch, ((0, lacking), (0, 0)), constant_values=1.0)
 
 
 def ring_ranges_km() -> Array:

@@ -84,6 +84,9 @@ SECTORS = 32
 BEARINGS = np.array([sin_cos(360.0 * sector / SECTORS) for sector in range(SECTORS)])
 """East and north of the middle of each sector of the compass."""
 
+ISLAND_BITS = 20
+"""The higher bits of an island's number name the region that learned it."""
+
 TILES_ACROSS = 16
 """The map is cut into tiles, whose numbers repeat too far apart for one message to reach both."""
 TILE_WORDS = TILES_ACROSS * TILES_ACROSS // 64
@@ -115,6 +118,7 @@ CLOCK = np.dtype(
         ("state", "u2"),  # ClockState; wide enough to leave no padding, since models are hashed
         ("direct", "u4"),  # a bit for each sector from which it is known to hear no reflection
         ("slips_hz", "f4"),  # how often it is expected to step
+        ("elsewhere", "i8"),  # its next row in `Model.all_clocks`, as another region has it; or 0
     ],
     align=True,
 )
@@ -133,6 +137,10 @@ def unknown_clocks(count: int) -> Array:
     return clocks
 
 
+def no_guests() -> Array:
+    return np.zeros(0, CLOCK)
+
+
 def survey_of(clocks: Array) -> Array:
     return np.asarray(repack_fields(clocks[SITE_FIELDS]))
 
@@ -142,6 +150,25 @@ def surveyed_clocks(survey: Array) -> Array:
     clocks = unknown_clocks(len(survey))
     clocks[SITE_FIELDS] = survey
     return clocks
+
+
+@inner
+def region_of(island: int) -> int:
+    return island >> ISLAND_BITS
+
+
+@inner
+def is_usable_in(clock: Record, region: int) -> bool:
+    return bool(clock.island and region_of(clock.island) == region)
+
+
+@inner
+def clock_in(clocks: Array, receiver: int, region: int) -> Record:
+    """The receiver's clock as this region has it, or else as some other does."""
+    row = int(np.int64(receiver))
+    while clocks[row].elsewhere and not is_usable_in(clocks[row], region):
+        row = clocks[row].elsewhere
+    return clocks[row]
 
 
 @inner

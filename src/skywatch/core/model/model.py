@@ -1,4 +1,4 @@
-"""A model version: five immutable parts, named by their content and the engine's version."""
+"""A model version: six immutable parts, named by their content and the engine's version."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
@@ -13,9 +13,10 @@ from skywatch.base.errors import FormatError, InputError
 from skywatch.base.jit import Array
 from skywatch.base.packing import digest, pack, unpack
 from skywatch.base.private import write_private
+from skywatch.base.records import join
 from skywatch.core.model import cells, radios
 from skywatch.core.model.cells import Cells
-from skywatch.core.model.clocks import survey_of, surveyed_clocks, unknown_clocks
+from skywatch.core.model.clocks import no_guests, survey_of, surveyed_clocks, unknown_clocks
 from skywatch.core.model.sites import Sites
 from skywatch.core.model.zones import no_zones
 
@@ -28,6 +29,7 @@ PARTS: Final[Mapping[str, Any]] = {
     "radios": np.ndarray,
     "cells": Cells,
     "zones": np.ndarray,
+    "guests": np.ndarray,
 }
 _LASTING: Final = ("sites", "radios", "cells")  # clocks and zones mean nothing at another time
 _SURVEY: Final = "survey/1"  # but for the clocks' sites
@@ -48,6 +50,7 @@ class Model:
     radios: Array  # RADIO, by receiver
     cells: Cells
     zones: Array = field(default_factory=no_zones)  # ZONE, busiest first
+    guests: Array = field(default_factory=no_guests)  # CLOCK, as the regions next door have them
     _digests: dict[str, bytes] = field(default_factory=dict, repr=False)
 
     @classmethod
@@ -67,6 +70,11 @@ class Model:
         for name in PARTS.keys() - self._digests.keys():
             self._digests[name] = digest(getattr(self, name))
         return f"e{ENGINE_VERSION}-{digest([self._digests[name] for name in PARTS]).hex()[:16]}"
+
+    @cached_property
+    def all_clocks(self) -> Array:
+        """A row for each receiver, and then the guests."""
+        return join([self.clocks, self.guests]) if len(self.guests) else self.clocks
 
     def for_sites(self, sites: Sites) -> Self:
         """What carries over to another list: cells and radios of receivers with the same id and

@@ -1,13 +1,14 @@
 """How a model is stored. Each entry of the calibration log is one model version.
 
-The calibration log holds clocks, radios and zones, and names an entry of the cells log, which holds
-the sites and the cells. A part that another release lacked, or laid out differently, is read as
-never learned, but for the clocks of earlier engines.
+The calibration log holds clocks, radios, zones and any guests, and names an entry of the cells log,
+which holds the sites and the cells. A part that another release lacked, or laid out differently, is
+read as never learned, but for the clocks of earlier engines.
 """
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
+from operator import attrgetter
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -16,13 +17,14 @@ from skywatch.base import edition
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.core.model.cells import FIRST_LASTING, NO_SHADES, Cells, blank_cells
+from skywatch.core.model.clocks import no_guests
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RADIO, as_stored
 from skywatch.core.model.sites import Sites
 from skywatch.core.model.zones import ZONE, no_zones
 from skywatch.history.models.source import Source
 from skywatch.history.models.versions import Version, Versions
-from skywatch.migrations.clocks import upgraded
+from skywatch.migrations.clocks import as_written, upgraded
 
 _DUE_POLL_S: Final = 0.1
 
@@ -31,12 +33,14 @@ class Saved(NamedTuple):
     calibration: int
     cells: int
     model: Model
+    made: float = 0.0  # from traffic up to this time
 
 
 class Models:
     current: Saved  # once `at` has returned
 
-    def __init__(self, source: Source) -> None:
+    def __init__(self, source: Source, *, judges: bool = True) -> None:
+        self._judges = judges
         self._calibrations = Versions(source, CALIBRATION)
         self._cells = Versions(source, CELLS)
         self._last: Saved | None = None
@@ -51,6 +55,8 @@ class Models:
     async def at(self, calibration: int) -> Model:
         if self._last is None or self._last.calibration != calibration:
             await self._adopt(await self._calibrations.at(calibration))
+        else:
+            self.current = self._last  # in place of any that a calibrator made and did not save
         return self.current.model
 
     async def keep_current(self, now: Callable[[], float]) -> None:
@@ -65,13 +71,23 @@ class Models:
 
     async def _adopt(self, version: Version) -> None:
         (clocks, radios), zones = read_calibration(version), _read_zones(version)
+        guests = version.arrays.get("guests", no_guests())
         if self._last and self._last.cells == version.stamp.cells:
-            model = self._last.model.with_parts(clocks=clocks, radios=radios, zones=zones)
+            model = self._last.model.with_parts(
+                clocks=clocks, radios=radios, zones=zones, guests=guests
+            )
         else:
             sites, cells = read_cells(await self._cells.at(version.stamp.cells))
-            model = Model(sites, clocks, radios, cells, zones)
-        await asyncio.to_thread(getattr, model, "version")  # hashing new cells would delay a tick
-        self.current = self._last = Saved(version.number, version.stamp.cells, model)
+            model = Model(sites, clocks, radios, cells, zones, guests)
+        if self._judges:  # hashing new cells would delay a tick
+            await asyncio.to_thread(attrgetter("version", "all_clocks"), model)
+        saved = Saved(version.number, version.stamp.cells, model, version.stamp.made)
+        self.current = self._last = saved
+
+
+def calibration_arrays(model: Model) -> dict[str, Array]:
+    arrays = {"clocks": as_written(model.clocks), "radios": model.radios, "zones": model.zones}
+    return arrays | {"guests": model.guests} if len(model.guests) else arrays
 
 
 def cell_arrays(sites: Sites, cells: Cells) -> dict[str, Array]:

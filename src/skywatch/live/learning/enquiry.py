@@ -23,7 +23,7 @@ class Dossier(msgspec.Struct, frozen=True):
 
 
 async def ask_calibrator(bus: Bus, row: int) -> Dossier:
-    """Empty if the active one does not answer."""
+    """Empty if the one that learns its region does not answer."""
     with contextlib.suppress(TimeoutError):
         answer = await bus.request(SUBJECT, b"%d" % row, _WAIT_S + bus.round_trip_s)
         return msgspec.msgpack.decode(answer, type=Dossier)

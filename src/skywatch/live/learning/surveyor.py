@@ -25,6 +25,7 @@ from skywatch.storage.log import Ledger
 
 _FORMAT = "roll/1"
 _TRIM_ENTRIES = 100
+_SKY, _SKY_FORMAT = "calibrator.sky", "sky/1"
 
 
 def warm() -> None:
@@ -39,6 +40,14 @@ async def map_coverage(node: Node, listeners: roll.Roll, newest: Callable[[], Mo
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(_keep_roll(node, listeners, mapped))
         await _take_rounds(node, listeners, newest, mapped)
+
+
+async def tell_of_sky(node: Node, region: roll.Roll) -> None:
+    """Only a region's own calibrator sees where its aircraft are."""
+    while True:
+        await asyncio.sleep(roll.ROUND_S / 2)
+        places = await asyncio.to_thread(region.hand_over)
+        await node.store.bus.publish(_SKY, pack(_SKY_FORMAT, places.astype(np.float32)))
 
 
 async def recall_roll(ledger: Ledger, listeners: roll.Roll, now: Callable[[], float]) -> None:
@@ -72,9 +81,13 @@ async def _take_rounds(
         is_active = node.facts.get("duty") == "active"
         return encode_coverage(listeners.coverage(model, node.now())) if is_active else b""
 
-    async with node.store.bus.subscribe(peers.SUBJECT) as inbox:
+    bus = node.store.bus
+    async with bus.subscribe(peers.SUBJECT) as inbox, bus.subscribe(_SKY) as skies:
         while True:
             await asyncio.sleep(roll.ROUND_S)
+            for message in skies.drain():
+                with suppress(FormatError):
+                    listeners.take_over(unpack(_SKY_FORMAT, message.data, np.ndarray))
             reports = []
             for message in inbox.drain():
                 with suppress(FormatError):  # from another release

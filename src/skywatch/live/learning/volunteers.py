@@ -12,7 +12,6 @@ import numpy as np
 from skywatch.base.geo import to_lat_lon
 from skywatch.base.jit import Array
 from skywatch.cluster import joining
-from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change, Registry
 from skywatch.core.engine.judging.timing.ranges import altitude_m
 from skywatch.core.learning.auditions import WRONG_HEIGHT_M, Auditions, Finding, hear
@@ -20,6 +19,8 @@ from skywatch.core.learning.figures import Recollection
 from skywatch.core.model.clocks import ClockState
 from skywatch.core.model.model import Model
 from skywatch.live.learning.enquiry import SUBJECT, Dossier
+from skywatch.live.learning.pool import Pool, Post
+from skywatch.live.scoring.training import division_in_force
 
 ROUND_S: Final = 10.0
 _FEWEST_PASSES, _MOST_PASSES = 3, 60
@@ -37,8 +38,10 @@ def rows_on_probation(registry: Registry, sites: int) -> Array:
 
 
 class Desk:
-    def __init__(self, node: Node, auditions: Auditions, model: Callable[[], Model]) -> None:
-        self._node, self._auditions, self._model = node, auditions, model
+    """It speaks only for the receivers that are at home in one of this node's regions."""
+
+    def __init__(self, pool: Pool, auditions: Auditions, model: Callable[[], Model]) -> None:
+        self._pool, self._node, self._auditions, self._model = pool, pool.node, auditions, model
         self._passes: dict[int, int] = {}  # by row, the one that was heard longest ago first
         self.recollection = Recollection()
 
@@ -47,10 +50,10 @@ class Desk:
         async with bus.subscribe(SUBJECT) as inbox:
             async for first in inbox:
                 began = time.monotonic()
-                for message in [first, *inbox.drain()][-_ANSWERED_AT_ONCE:]:
-                    if self._is_active() and int(message.data) < len(self._model().sites.ids):
-                        dossier = await asyncio.to_thread(self._dossier, int(message.data))
-                        await bus.publish(message.reply, msgspec.msgpack.encode(dossier))
+                own = [each for each in [first, *inbox.drain()] if self._is_own(int(each.data))]
+                for message in own[-_ANSWERED_AT_ONCE:]:
+                    dossier = await asyncio.to_thread(self._dossier, int(message.data))
+                    await bus.publish(message.reply, msgspec.msgpack.encode(dossier))
                 await asyncio.sleep(_RESTS * min(time.monotonic() - began, 0.2))
 
     async def end_probations(self) -> None:
@@ -58,11 +61,13 @@ class Desk:
             await asyncio.sleep(ROUND_S)
             if len(self._auditions.rows):
                 await asyncio.to_thread(self._hear_some)
-                if self._is_active() and self._graduation(self._node.registry) != Change():
+                if self._graduation(self._node.registry) != Change():
                     await self._node.registry.edit(self._graduation, self._node.name)
 
-    def _is_active(self) -> bool:
-        return self._node.facts.get("duty") == "active"
+    def _is_own(self, row: int) -> bool:
+        division = division_in_force(self._model().sites)
+        home = int(division.homes[row]) if row < len(division.homes) else -1
+        return Post(division.drawing, home) in self._pool.posts()
 
     def _dossier(self, row: int) -> Dossier:
         model = self._model()
@@ -102,5 +107,6 @@ class Desk:
             for name, owner in registry.owners.items()
             if (owner.on_probation_since or math.inf) <= began_by
             and self._passes.get(registry.newest_rows[name], 0) >= needed
+            and self._is_own(registry.newest_rows[name])
         ]
         return joining.approve(registry, due)

@@ -204,7 +204,7 @@ class Scorer:
                 if backlogs := inputs.pacer.backlogs:
                     headway = Headway(self._shard.index, inputs.pacer.kept_up_until, backlogs)
                     await headway.send(node.store.bus)
-                sites = len(state.models.current.model.clocks)
+                sites = state.models.current.model.sites
                 await sender.send(due.now, sites, training, state.engine.listening.spans)
                 await looks.answer(state.progress, state.engine)
                 await checkpointer.between_ticks()

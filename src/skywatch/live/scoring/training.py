@@ -21,6 +21,8 @@ from skywatch.base.packing import pack, unpack
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.judging.listening import SPAN
 from skywatch.core.engine.samples import Training, joined, no_training
+from skywatch.core.learning.regions.division import Division, division_of
+from skywatch.core.model.sites import Sites
 from skywatch.live.scoring import earlier_training
 from skywatch.storage.log import Bus, Inbox
 from skywatch.storage.log.bus import MESSAGE_BYTES
@@ -85,7 +87,7 @@ class Sender:
         self._second, self._catching_up = 0, False
         self._held: list[Training] = []
 
-    async def send(self, now: float, sites: int, training: Training, spans: Array) -> None:
+    async def send(self, now: float, sites: Sites, training: Training, spans: Array) -> None:
         """Call this for every tick, even a skipped one, since teachers wait to hear of it."""
         self._held.append(training)
         told, self._second = self._second, _second_of(now)
@@ -100,16 +102,32 @@ class Sender:
         # Every shard knows who was listening, so they take turns to say it.
         is_ours = self._second % self._shard.count == self._shard.index
         listening = pack_spans(spans, now) if is_ours else b""
-        # A backlog's copies go apart, or they could make the samples too large to send.
-        copies = training.copies[: MESSAGE_BYTES // 2 // training.copies.itemsize]
-        parts = [(FOR_CALIBRATOR, no_training()._replace(copies=copies))] if len(copies) else []
-        parts.append((FOR_CALIBRATOR, training._replace(copies=copies[:0])))
-        if lag_s <= BEHIND_S:
-            parts.append((FOR_LEARNER, no_training()._replace(tallies=training.tallies)))
-        for subject, part in parts:
-            for note in _packed(_Note(now, self._shard, sites, part, listening)):
-                if len(note) <= MESSAGE_BYTES:
-                    await self._bus.publish(subject, note)
+        division = division_in_force(sites)
+        for index, region in enumerate(division.regions):
+            for teacher, part in _parts(region.share_of(training), lag_s):
+                for note in _packed(_Note(now, self._shard, len(sites.ids), part, listening)):
+                    if len(note) <= MESSAGE_BYTES:
+                        await self._bus.publish(subject_of(teacher, division.drawing, index), note)
+            training = training._replace(sightings=training.sightings[:0])  # any one passes them on
+
+
+def division_in_force(sites: Sites) -> Division:
+    """Until an upgrade is finished, there may be nodes that know of no regions."""
+    return division_of(sites) if edition.in_force >= 3 else Division.whole(len(sites.ids))
+
+
+def subject_of(teacher: str, drawing: int, region: int) -> str:
+    return f"{teacher}.{region}" if drawing else teacher
+
+
+def _parts(training: Training, lag_s: float) -> Iterator[tuple[str, Training]]:
+    """A backlog's copies go apart, or they could make the samples too large to send."""
+    copies = training.copies[: MESSAGE_BYTES // 2 // training.copies.itemsize]
+    if len(copies):
+        yield FOR_CALIBRATOR, no_training()._replace(copies=copies)
+    yield FOR_CALIBRATOR, training._replace(copies=copies[:0])
+    if lag_s <= BEHIND_S:
+        yield FOR_LEARNER, no_training()._replace(tallies=training.tallies)
 
 
 def _packed(note: _Note) -> Iterator[bytes]:

@@ -11,11 +11,12 @@ from skywatch.base.jit import Array, inner
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.tracking.records import MOST_COPIES, Frame, Pursuit, Timed
 from skywatch.core.intake.frames import hash_of
-from skywatch.core.model.clocks import arrival_m
+from skywatch.core.model.clocks import arrival_m, clock_in, is_usable_in, region_of
 
 _CLOCK_SLACK_M = 3000.0
 _OTHER_SCALE_S = 2.0
 _SKEW_COPIES = 100
+_MOST_LEAD, _STRANGER = 60, 3
 
 
 @inner
@@ -26,14 +27,16 @@ def is_usable(copy: Timed, clocks: Array) -> bool:
 
 @inner
 def gather(pursuit: Pursuit, copy: Timed, clocks: Array) -> None:
-    clock = clocks[copy.receiver]
+    if not _follows_region(pursuit, copy.receiver, clocks):
+        return
+    clock = clock_in(clocks, copy.receiver, pursuit.region)
     arrived_m, content = arrival_m(clock, copy.reading_s), hash_of(copy.head, copy.body)
     time = _dated(pursuit, arrived_m / LIGHT_M_S, copy.time)
     if time <= pursuit.settled:
         return
     for frame in pursuit.frames[: pursuit.open]:
         if frame.content == content:
-            first = clocks[frame.receivers[0]]
+            first = clock_in(clocks, frame.receivers[0], pursuit.region)
             between_m = distance_m((first.x, first.y, first.z), (clock.x, clock.y, clock.z))
             if abs(arrived_m - arrival_m(first, frame.readings_s[0])) < between_m + _CLOCK_SLACK_M:
                 _add(frame, copy)
@@ -58,6 +61,20 @@ def pressure_altitude_m(head: int, body: int) -> float:
     type_code = cpr.type_code(body)
     gives_one = head >> 27 != 11 and (type_code == 0 or 9 <= type_code <= 18)
     return cpr.altitude_m(body) if gives_one else math.nan
+
+
+@inner
+def _follows_region(pursuit: Pursuit, receiver: int, clocks: Array) -> bool:
+    """Keep to one region's time while it has most hearers. Returns whether it has this one."""
+    if is_usable_in(clock_in(clocks, receiver, pursuit.region), pursuit.region):
+        pursuit.region_lead = min(pursuit.region_lead + 1, _MOST_LEAD)
+    elif pursuit.region_lead >= _STRANGER:
+        pursuit.region_lead -= _STRANGER
+        return False
+    else:
+        pursuit.region, pursuit.region_lead = region_of(clocks[receiver].island), _MOST_LEAD // 2
+        pursuit.skew_copies = 0
+    return True
 
 
 @inner

@@ -176,6 +176,8 @@ class Pursuit(Row):
     settled: Float64  # and of the last frame that its belief has taken
     skew_s: Float64  # Unix time less the time of its hearers' island
     skew_copies: Int32
+    region: Int32  # whose clocks time its copies
+    region_lead: Int32  # rises with each copy that it can time, and falls with the others
     has_open_messages: bool  # it has been given those from before its incident
     frames: Annotated[Rows[Frame], MOST_OPEN_FRAMES]  # oldest first
     belief: Belief

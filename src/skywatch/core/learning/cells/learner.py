@@ -22,6 +22,7 @@ from skywatch.core.learning.cells.margins import Margins
 from skywatch.core.learning.cells.reach import shares_by_ring
 from skywatch.core.learning.cells.shades import Shades
 from skywatch.core.learning.cells.sight import chance_of_sight
+from skywatch.core.learning.regions.region import Region
 from skywatch.core.learning.testimony import testify
 from skywatch.core.model import cells as grid
 from skywatch.core.model.cells import Cells
@@ -42,7 +43,9 @@ _CHUNK: Final = 20_000
 
 
 class CellLearner:
-    def __init__(self, sites: Sites, cells: Cells) -> None:
+    """Of a region's members, under its numbers. Models, spans and tallies are the network's."""
+
+    def __init__(self, sites: Sites, cells: Cells, region: Region | None = None) -> None:
         self._cells = cells
         self._experience = sums.from_bytes(cells.experience)
         self._outcomes = cells.outcomes.astype(np.float64)
@@ -55,9 +58,10 @@ class CellLearner:
         self._fresh: list[Array] = []
         self._on_probation = np.zeros(0, TALLY)
         self._latest: tuple[ModelParts, Array] | None = None
-        self.add_sites(sites)
+        self.add_sites(sites, region)
 
-    def add_sites(self, sites: Sites) -> None:
+    def add_sites(self, sites: Sites, region: Region | None = None) -> None:
+        self._region = region or Region.whole(len(sites.ids))
         known, added = len(self._experience), len(sites.ids) - len(self._experience)
         self._cells = grid.remap(self._cells, np.append(np.arange(known), np.full(added, -1)))
         self._experience = np.append(self._experience, np.zeros(added, grid.EXPERIENCE))
@@ -75,19 +79,16 @@ class CellLearner:
         if self._latest is None or not len(fresh):
             return self._cells
         model, spans = self._latest
-        cells = self._cells
-        crowd = crowd_of(model)._replace(
-            coverage=cells.coverage,
-            log_odds=cells.log_odds,
-            curve_db=cells.curve_db,
-            stretch=cells.stretch,
-        )
-        self._forget(elapsed_s, crowd.radios)
+        region, crowd = self._region, self._crowd(model)
+        cells = self._cells = self._cells._replace(log_odds=crowd.log_odds, curve_db=crowd.curve_db)
+        own = crowd._replace(radios=region.of(crowd.radios), stretch=cells.stretch)
+        self._forget(elapsed_s, own.radios)
         curve = np.zeros((2, grid.RINGS))
         for rows in _testimony(fresh, crowd, spans):
-            self._learn_shared(rows, curve)
+            self._learn_shared(region.renumbered(rows), curve)
         for rows in _testimony(self._released(fresh), crowd, spans):
-            self._learn_cells(rows)
+            self._learn_cells(region.renumbered(rows))
+        places = region.of(model.sites.places)
         curve_db = (0.98 * cells.curve_db + curve[0] / (curve[1] + 200)).astype(np.float32)
         self._cells = Cells(
             self._coverage(),
@@ -97,9 +98,20 @@ class CellLearner:
             sums.to_bytes(self._experience),
             self._outcomes.astype(np.float32),
             np.array([self._lasting.foreseen(self._sooner), self._sooner.share], np.float32),
-            self._shades.learn(crowd, model.sites.places, elapsed_s, self._kept(elapsed_s) ** 2),
+            self._shades.learn(own, places, elapsed_s, self._kept(elapsed_s) ** 2),
         )
         return self._cells
+
+    def _crowd(self, model: ModelParts) -> Crowd:
+        """With the members' newest cells. Regions measure against the tables that they share."""
+        cells, region, crowd = self._cells, self._region, crowd_of(model)
+        if region.is_whole:
+            crowd = crowd._replace(log_odds=cells.log_odds, curve_db=cells.curve_db)
+            return crowd._replace(coverage=cells.coverage, stretch=cells.stretch)
+        return crowd._replace(
+            coverage=region.over(crowd.coverage, cells.coverage),
+            stretch=region.over(grid.stretches(model.cells), grid.stretches(cells)),
+        )
 
     def _forget(self, elapsed_s: float, radios: Array) -> None:
         self._age_s += elapsed_s

@@ -18,6 +18,7 @@ from skywatch.core.learning.radios import (
     trials,
     zeros,
 )
+from skywatch.core.learning.regions.region import Region
 from skywatch.core.learning.rounding import round_radios
 from skywatch.core.learning.testimony import testify
 from skywatch.core.model.cells import PLATEAUS
@@ -27,7 +28,9 @@ from skywatch.core.model.sites import Sites
 
 
 class RadioCalibrator:
-    def __init__(self, sites: Sites, radios: Array) -> None:
+    """Of a region's members, under its numbers. Models, spans and tallies are the network's."""
+
+    def __init__(self, sites: Sites, radios: Array, region: Region | None = None) -> None:
         self._radios = radios.copy()
         self._published = radios
         self._delays = delays.start(radios)
@@ -42,9 +45,10 @@ class RadioCalibrator:
         self._tallies: list[Array] = []
         self._outvoted: list[Array] = []
         self._latest: tuple[Model, Array] | None = None
-        self.add_sites(sites)
+        self.add_sites(sites, region)
 
-    def add_sites(self, sites: Sites) -> None:
+    def add_sites(self, sites: Sites, region: Region | None = None) -> None:
+        self._region = region or Region.whole(len(sites.ids))
         added = unknown_radios(len(sites.ids) - len(self._radios))
         identities = identity.start(sites.places[len(self._radios) :], added)
         self._identity = np.append(self._identity, identities)
@@ -115,16 +119,17 @@ class RadioCalibrator:
 
     def _weigh_tallies(self, model: Model, spans: Array) -> None:
         tallies, self._tallies = join(self._tallies, TALLY), []
-        since = spans["since"][: len(self._radios)]
+        region = self._region
+        since = region.of(spans["since"])[: len(self._radios)]
         broken = np.flatnonzero(since > self._listening_since[: len(since)] + 1.0)
         gains.shift(self._gains, broken, 0.0)  # a restart may hide a change of gain
         self._listening_since[broken] = since[broken]
 
-        crowd = crowd_of(model)._replace(radios=self._radios)
-        rows = testify(tallies, crowd, spans)
+        crowd = crowd_of(model)._replace(radios=region.over(model.radios, self._radios))
+        rows = region.renumbered(testify(tallies, crowd, spans))
         levelled = ~np.isnan(rows["level_db"]) & (rows["backers"] >= 2) & (rows["band"] >= 0)
         gains.update(self._gains, rows.compress(levelled), crowd.curve_db, self._radios)
         health.note_outvoted(self._health, join(self._outvoted, OUTVOTED))
         self._outvoted.clear()
-        range_unknown = np.flatnonzero(crowd.coverage["plateau"] == len(PLATEAUS))
+        range_unknown = np.flatnonzero(region.of(crowd.coverage["plateau"]) == len(PLATEAUS))
         health.update(self._health, rows, range_unknown, self._radios)

@@ -15,7 +15,15 @@ from skywatch.base.geo import EQUATOR_RADIUS_M, Point, dot, east_north_up, minus
 from skywatch.base.jit import Array, Record, inner
 from skywatch.base.rows import Float64, Int64, Row, Rows, dtype_of
 from skywatch.core.engine.copies import Copy
-from skywatch.core.model.clocks import CLOCK, arrival_m, is_spent, untie, variance_m2
+from skywatch.core.model.clocks import (
+    CLOCK,
+    arrival_m,
+    clock_in,
+    is_spent,
+    region_of,
+    untie,
+    variance_m2,
+)
 
 MAX_RANGES = 16
 """More copies than this add cost but hardly any accuracy."""
@@ -102,7 +110,7 @@ def _load_island(
             lead += 1 if clock.island == island else -1
     loaded, origin_m, apart = 0, 0.0, False
     for copy in copies[: len(copies) if island else 0]:
-        clock = clocks[copy.receiver]
+        clock = clock_in(clocks, copy.receiver, region_of(island))
         if loaded == MAX_RANGES:
             break
         if clock.island != island or not _can_time(clock, copy, time, issued, within_s):

@@ -1,0 +1,1 @@
+"""A large network is learned region by region, and the parts are joined into one model."""
