@@ -3,7 +3,7 @@ JOBS ?= 1
 UV := .tools/bin/uv
 BIN := .venv/bin
 
-.PHONY: install demo quick test faults lint
+.PHONY: install wheel demo quick test faults lint
 
 install: .venv/.installed
 
@@ -14,6 +14,10 @@ $(UV):
 .venv/.installed: pyproject.toml uv.lock | $(UV)
 	$(UV) sync --quiet --frozen --python $(PYTHON)
 	touch $@
+
+# It holds compiled code, so that a new installation starts at once.
+wheel: install
+	$(BIN)/python .ci/build_wheel.py $(UV)
 
 demo: install
 	$(BIN)/skywatch demo

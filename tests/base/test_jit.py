@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from skywatch.base.bundles import by_reference
-from skywatch.base.jit import inner
+from skywatch.base.jit import PORTABLE_CPU, SHIPPED, _runs_shipped, inner
 from skywatch.base.linking import WholeCompiler
 from tests.support.damage import DAMAGES
 
@@ -35,6 +35,23 @@ def test_a_damaged_file_of_the_cache_is_compiled_again(tmp_path, pattern, damage
     (path,) = tmp_path.rglob(pattern)
     damage(path)
     assert [answer_and_hits(), answer_and_hits()] == [[b"42", b"0"], [b"42", b"1"]]
+
+
+@pytest.mark.skipif(not _runs_shipped(), reason="this processor cannot run a wheel's code")
+def test_a_wheels_code_is_used_wherever_it_is_installed_until_its_source_changes(tmp_path):
+    def answer_and_hits(folder, **settings):
+        command = [sys.executable, tmp_path / folder / "program.py"]
+        return subprocess.check_output(command, env=os.environ | settings).split()
+
+    (built := tmp_path / "built").mkdir()
+    (built / "program.py").write_text(PROGRAM)
+    answer_and_hits("built", NUMBA_CPU_NAME=PORTABLE_CPU, NUMBA_CPU_FEATURES="", NUMBA_CACHE_DIR="")
+    (built / "__pycache__").rename(built / SHIPPED)
+    built.rename(tmp_path / "installed")
+    assert answer_and_hits("installed", NUMBA_CACHE_DIR=str(tmp_path / "empty")) == [b"42", b"1"]
+    assert answer_and_hits("installed", NUMBA_CPU_NAME="generic") == [b"42", b"0"]
+    (tmp_path / "installed/program.py").write_text(PROGRAM.replace("2 * x", "3 * x"))
+    assert answer_and_hits("installed") == [b"63", b"0"]
 
 
 @pytest.mark.parametrize("other", ["source", "signature"])

@@ -12,9 +12,10 @@ import re
 import zlib
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, TypeAlias, TypeVar, cast
+from typing import Any, Final, TypeAlias, TypeVar, cast
 
 import numba
+from llvmlite import binding
 from numba.core import caching
 from numba.core.runtime import rtsys
 from numpy.typing import NDArray
@@ -26,6 +27,11 @@ Array: TypeAlias = NDArray[Any]
 Record: TypeAlias = Any
 """One row of a structured array. Compiled code gets it by reference and may write to it."""
 
+PORTABLE_CPU: Final = "x86-64-v3"
+SHIPPED: Final = "_compiled"
+"""In a wheel, a folder of this name beside each module holds its code, compiled for that CPU."""
+
+_PORTABLE_FEATURES = "avx2", "bmi", "bmi2", "cx16", "f16c", "fma", "lzcnt", "movbe", "xsave"
 _F = TypeVar("_F", bound=Callable[..., Any])
 _PACKAGE = Path(__file__).parents[1]
 _IMPORT = re.compile(r"^from skywatch((?:\.\w+)*) import (\([^)]*\)|.*)", re.MULTILINE)
@@ -55,7 +61,7 @@ def inner(function: _F) -> _F:
 def is_compiled(function: Callable[..., Any]) -> bool:
     """Whether a call of this `jit` or `kernel` would find it in the cache."""
     compiled: Any = function
-    return bool(numba.config.DISABLE_JIT or compiled._cache._cache_file._load_index())
+    return bool(numba.config.DISABLE_JIT or compiled._cache.has_any())
 
 
 def _cached(function: _F, **options: bool) -> _F:
@@ -79,11 +85,24 @@ class _Cache(caching.FunctionCache):  # type: ignore[misc]
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)
         self._cache_file.__class__ = _SealedFiles
+        folder = Path(function.__code__.co_filename).with_name(SHIPPED)
+        self._shipped = _SealedFiles(
+            folder, self._impl.filename_base, self._cache_file._source_stamp
+        )
+
+    def has_any(self) -> bool:
+        return bool(
+            self._cache_file._load_index() or (_runs_shipped() and self._shipped._load_index())
+        )
 
     def load_overload(self, signature: Any, context: Any) -> Any:
         """Numba's own sets up the whole compiler before it loads, which doubles a node's start."""
         rtsys.initialize(context)
-        return self._load_overload(signature, context)
+        if (own := self._load_overload(signature, context)) or not _runs_shipped():
+            return own
+        _, (system, *_), source = self._index_key(signature, context.codegen())
+        shipped = self._shipped.load((signature, (system, PORTABLE_CPU, ""), source))
+        return shipped and self._impl.rebuild(context, shipped)
 
     def save_overload(self, signature: Any, compiled: Any) -> None:
         with contextlib.suppress(OSError):  # a full disk
@@ -125,6 +144,12 @@ class _SealedFiles(caching.IndexDataCacheFile):  # type: ignore[misc]
             data = Path(path).read_bytes()
             return data[-8:] == self._seal(data[:-8])
         return False
+
+
+@functools.cache
+def _runs_shipped() -> bool:
+    features = binding.get_host_cpu_features()
+    return not numba.config.CPU_NAME and all(features.get(name) for name in _PORTABLE_FEATURES)
 
 
 @functools.cache

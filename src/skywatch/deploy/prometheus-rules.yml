@@ -28,6 +28,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Only {{ $value }} receivers are connected, a tenth fewer than within the last hour.
+      - alert: SkywatchNoMargin
+        expr: min(skywatch_machines_that_may_fail) < 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: One more failure could stop verdicts or alerts.
       - alert: SkywatchDiskFilling
         expr: skywatch_disk_days_until_full < 7 or skywatch_disk_free_bytes < 2e9
         for: 20s
