@@ -153,3 +153,89 @@ The sample of the old release found that one receiver reports some frames twice,
 
 `replay --sample` had a flaw that we found only by reading: near the retention it could draw a verdict whose input had been
 thinned, and call it different. It now starts at the first checkpoint that needs no thinned segment.
+
+## As built in 0.6
+
+### How a segment is made
+
+1. One archiver *lists* it in the catalogue, a replicated ledger. That fixes its name, and its range
+   of entries in each log: each shard's next ticks, and the input that they used.
+2. The first of its three holders writes it and syncs it.
+3. The other two copy it, check it and sync it.
+4. Once two have it, and every segment before it, the logs are trimmed.
+
+Holders are chosen by rendezvous hashing on the machines' names, each in another data centre. A second attempt, by any archiver,
+is the same work. So under any pattern of restarts the archive advances, as long as an archiver runs
+for as long as one segment takes: by estimate 15 s from its start at peak, and 40 s for the largest.
+
+| traffic, in receptions a second | a segment spans |
+| --- | --- |
+| over 600,000 | 18 to 20 million receptions, the most that one holds |
+| 1,700 or more | 30 s |
+| up to 200 | 90 to 120 s |
+| none | an hour |
+
+| log | an archived entry stays in it until |
+| --- | --- |
+| receptions, calibration, cells | every shard has a checkpoint past it, named by an archived tick; and 100 more entries of each reception log stay |
+| checkpoints | an archived tick names a newer one. The archive takes one every ten minutes, the last before a long stop, and any that a replay could not run up to |
+| a shard's verdicts | it is also an hour old, and the dispatcher has saved its alerts |
+| alerts, the registry, the catalogue | never trimmed |
+
+The metric `skywatch_archiving_seconds` has the time spent writing and copying segments.
+
+### Failures
+
+| failure | result |
+| --- | --- |
+| an archiver or machine is down | The next in line takes its work after 7 s. New segments still get three copies if three machines are left, and those move back when it returns. Its old segments have two copies until it returns, or is replaced or removed. |
+| an archiver is slow or stuck | A machine that `status` calls slow goes to the end of the line. Each next in line waits 30 s more for a segment that nobody is writing. After 2 minutes, a second archiver writes the oldest one too. |
+| only one archiver is left | Nothing is trimmed, and the logs grow. |
+| the archive is 5 minutes overdue, for any reason | `status` fails, with the age of the oldest unarchived entry. |
+| a machine is added or removed | Only the copies that it gains or had move. A copy is dropped once all three holders have checked theirs. A machine that is being removed keeps and serves all of its own until the others hold their shares. |
+| an archiver's disk is empty or old | It refills from the others. |
+| a file is damaged | Readers check every file and use another machine's copy. Each archiver rereads its files at 32 MB/s, at its start and an hour after each pass, and mends them. |
+| no machine has a sound copy | `export` and `replay` fail and name the segment. `backup`, removals and the retention wait too, until it is [given up](../docs/runbook.md). |
+| a disk is full | Nothing is deleted, and the others do its work. `status` shows the days left beforehand. |
+
+### Refilling
+
+An archiver copies the segments that it lacks from their other holders, oldest first. `status` fails
+until it has them all, because another failure would leave them on one disk. It estimates the rest
+from the last hundred segments:
+
+    archiver-c: lacks 2,760 of the archive's segments: about 220.2 GB to copy, in about 0:52:14
+
+New segments are written, copied and trimmed behind as usual meanwhile. The bytes use the holder's
+storage port, and stay off the routes that carry commits. A refill asks for less at once whenever a
+megabyte takes over 0.2 s to come. The archivers of one data centre share 150 MB/s, so that its return does not fill the links.
+
+On one machine, with TLS, a refill ran at 174 to 256 MB/s (`python -m benchmarks.archive_refill 20`,
+three runs on an AMD EPYC, as of 819fe10a). At that speed a month of peak, 6 TB, takes 7 to 10 hours. Expect a third
+of it on busy machines.
+
+### Size and cost
+
+Bytes for each reception, in one copy, with one connection a receiver. They are from `benchmarks/archive_size.py`, after
+`skywatch bench peak --set duration_s=150` and `skywatch bench growth --scale 0.1 --set duration_s=95`. All is simulated.
+
+| what | peak, at f47fcd5c | a tenth of growth, as of 30012748 |
+| --- | --- | --- |
+| receptions | 5.94 | 5.96 |
+| verdicts | 2.60 | 0.58 |
+| uptimes and model versions | 0.3 | 0.4 |
+| checkpoints, at one set every ten minutes | 0.4 | 0.15 |
+| all | 9.2 | 7.1 |
+
+Checkpoints are scaled from such runs as of 30012748, in which they were still growing. So at peak one copy grows by about 165 GB a day. A receiver with no
+counter takes over 2 bytes more, for its stamps. Three copies are spread over the machines: of twelve, the fullest is given
+about 1.1 times the mean after twenty minutes at 2 million a second, and 1.03 after eight hours.
+
+As of that commit, the archiver
+that writes takes about 0.8 GB for a few seconds of each segment, and 0.1 GB between them. The
+others take 40 to 70 MB. With no traffic, the whole cluster makes under 500 files a day.
+
+[Performance](../docs/performance.md) times `export` and `replay`.
+An export uses up to eight cores, and up to 0.4 GB for each.
+A command takes 1.1 s to start, and several more if it must start a stopped cluster's storage. If a short period has a
+reception that may have a twin far away in time, its shard's files are read for ten minutes on each side.

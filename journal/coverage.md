@@ -78,3 +78,33 @@ On fresh seeds (`python -m benchmarks.silent_receivers --seeds 9401 9402 9403`, 
 With four aircraft most receivers were already idle, and nothing that they send changes when they go deaf. A scattered outage still opens about two gaps, as it does when its receivers are unplugged.
 
 **Cost.** A round of 60,000 receivers took 0.04 s, and now takes 0.02 s, or 0.19 s if half of them are silent and not yet known to be deaf.
+
+## As built in 0.6
+
+A receiver counts if it has sent a live ADS-B frame in the last 10 s, and is not deaf, misplaced or set aside.
+Other frames show nothing, since noise can pass for them. One that is connected and silent may have an empty sky, so it counts until there are aircraft above
+4,000 m of which it would hear one nine times in ten. Then it stops counting, and so do those within about 300 km that fell silent when it did.
+A spoofed or jammed aircraft counts where the crowd puts it.
+
+### Measured
+
+`benchmarks/coverage_map.py --seeds 73000 73001 73002` holds each map against the messages sent in the next 5 s, heard or
+not. Each world starts with no model, and later 15% of its receivers fall silent. The first minute, and the 20 s after that silence, are left out.
+These are of f5afc9b5, and each seed has the same weight.
+
+| world | sent where covered | of those, clean as finely as mapped | where thin | clean | where blind or lost | clean |
+| --- | --- | --- | --- | --- | --- | --- |
+| `everyday` | 80% | 93% | 16% | 72% | 4% | 4% |
+| `dense` | 96% | 97% | 4% | 74% | 1% | 1% |
+| `rounded` | 80% | 94% | 16% | 72% | 4% | 4% |
+| `warm-city` | 49% | 99.7% | 34% | 66% | 18% | 7% |
+| `coast` | 10% | 89% | 65% | 54% | 24% | 3% |
+| `no-clocks` | 0 | | 96% | 58% | 4% | 3% |
+| `town` | 0 | | 60% | 3% | 40% | 0 |
+
+On seeds 7301 to 7303, as of a054075c, 84% of the coast's covered messages were clean as finely as mapped.
+
+One cell in the 21 worlds was lost before the silence. Where any was lost after it, the first came in 13 to 15 s.
+
+With 60,000 receivers and 121,000 cells (`--cost 60000`, as of a054075c), a map is 85 kB. It takes 0.4 s of one core if 100 receivers
+have come or gone since the last, and 2.4 s more after an enrolment. No verdict waits for it.

@@ -119,3 +119,27 @@ calibrator cost 0.13 cores and the dispatcher at its new place 0.15, so the load
 `bench peak`, e0cc51e and c5d4e91 in turn on three seeds from 61000. The first pair had an idle host: 3.57 and 3.52 cores, and a p99 of
 2.14 s for both. The host was then busy with other work, and cores say little: 4.6 and 8.2 before, 8.2 and 7.4 after, with a p99 of 2.30
 and 2.33 s against 2.42 and 2.22 s. No verdict was late, missing or wrong in any of the six.
+
+## When a gateway gives a stream up, in 0.6
+
+A gateway ends its verdict and alert streams when a client would do better elsewhere. Resume at the
+next address, or at the same one if you know no other.
+
+| the gateway | open streams | new streams |
+| --- | --- | --- |
+| is cut off from the other machines, in either direction, unless others say that they are as late | say `stalled` and end, after about 1 s | say `stalled` and end at once |
+| has been over 3 s behind another for 5 s, and is not gaining | the same | are served |
+| is over 1.3 s behind on a [slow machine](../docs/storage.md), unless others say that they are as late | the same, at most every 5 s | are served |
+
+### A gateway in doubt
+
+A gateway serves only while it can show, by asking a majority of the storage nodes, that it knows of
+every revocation. That needs no leader, so one machine's failure does not interrupt it.
+
+| what | needs | otherwise |
+| --- | --- | --- |
+| a plain request | a proof made after it arrived | 503 |
+| a stream | a proof under 5 s old, and a `Last-Event-ID` that has been checked | It says only `stalled`, which is also `delayed`. |
+
+Revoking takes 5 s, so nothing made after the command returns is sent to that token. A check that
+takes over 0.5 s goes on inside the stream, and ends it if it fails. The next try is told why.

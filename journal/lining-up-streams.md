@@ -47,3 +47,19 @@ Merging a million rows of counterless pairs took 3.5 s on one core, from about 2
 - **Pairing any bytes that each stream has once.** On lines that leave frames out, a wobbling aircraft lost up to 4 of 1,200.
 - **Asking that rows out of line came 2.5 s after both connections opened.** A new connection that had its frames in another order then doubled its first. An aircraft that never repeats its bytes is now paired by time alone.
   On 400 further seeds, with four more plans of gaps and brief connections, 9,272 dropped and 256,151 doubled at 52931e26 became 3,094 and 17,276, of 3.9 million.
+
+## The rules of an export in 0.6
+
+A reception that came on two connections is exported once, with its first `server_time` and the id
+that its verdict names. If verdicts name both ids, as when one copy came over ten minutes late, both
+are exported. Rows of one receiver `id` are one reception if they have the same bytes and counter. With no
+counter, [stamps](../docs/ingest.md) restore each connection's order, and the streams are lined up by their bytes, levels and times.
+That is done an aircraft at a time, and less surely, in a selection of aircraft, for a receiver with two million rows or more, and for rows with no stamps.
+In doubt both rows are exported, as with a quiet feed's first rows on a connection that may have opened after the other had carried them.
+A repeat can [pass for a copy](bugs/sparse-streams-misexported.md) if a feeder that hears nothing else changes its connection or leaves frames out.
+So no merged row is thrown away. `logged_ids` and `logged_times` list the id and `server_time` of every row that was taken for the reception, and are null if there was only one.
+If the verdicts on an undated backlog's repeats name copies that are named on the other connection too, those ids go to the copies that only the backlog had.
+
+Periods that meet have each reception once. Only if two connections put its sending over 10 minutes apart can it be in two.
+So `export receptions` also reads the ten minutes on each side, and needs temporary room for them.
+Late data can be in any later segment. The catalogue notes how far back each 128 of them reach, so a selection looks only at those that reach its period, and at all that an earlier release wrote.

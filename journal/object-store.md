@@ -62,3 +62,34 @@ each once, and exactly the simulator's pairs of receiver and frame. Every frame 
 
 The first run, and the first form of the test, lost no machine: they named one that did not exist, and killed its empty list of nodes.
 We saw it only because `status` showed no problem afterwards. The test now checks what it kills.
+
+## As built in 0.6
+
+### When a copy is dropped
+
+Declare a store `--durable` only if you would trust it with the only copy. An archiver drops its copy of a segment
+once that is `--local-hours` old, and just after it has itself read the store's copy against its checksums. If that
+fails, it sends the segment again. So each segment is written once and read four times. After that one archiver
+reads a segment every 20 s, round and round, and mends it from any machine that has it. If none has, `status` has an alarm that names it, and only a backup can bring it back.
+
+| the store | result |
+| --- | --- |
+| is down or full, refuses the key, or garbles or forgets an upload | The machines keep three copies, the logs are trimmed as usual, and no verdict waits. `status` has an alarm with the cause. It catches up by itself. |
+| is slow | The same, with an alarm once a segment has waited five minutes. |
+| is down, and has the only copy | Whatever needs that segment fails, and names it and the cause. |
+
+An archiver's fact `in_store` is the number of the last segment up to which the store has them all. After a restore, or
+with an empty disk, it counts up from 0 as the archiver looks, and the alarm may show until it is done.
+
+To leave a store or move to another, give `--not-durable`, and wait until `status` passes: the machines take
+everything back, and need room for it. Then give `--remove` or the new address. Both are refused while a segment
+would be out of reach. To move without that room, copy the objects yourself between the two steps.
+
+### What is in it
+
+A segment is in `PREFIX/CLUSTER_ID/segments/DAY/NUMBER-TIME/VERSION/`, with the same files as on a disk. DuckDB reads
+them there, with `*/*/*` for the last three folders. Each upload is a new version, and deletes those before it once it
+is whole, so for a moment there may be two. A version without `manifest.json` is unfinished.
+
+The retention thins the store's segments by writing a smaller version. Set no rule of your own that expires these
+objects, as it would take the evidence of incidents too. A bucket that keeps deleted objects frees nothing.

@@ -52,3 +52,12 @@ invitations make that slow and visible, and do not prevent it.
 
 The page's figures come from the samples that the calibrator already has, when they are asked for. Running counts for 60,000 receivers would cost work every second, for pages that are seldom open.
 The price is that `incidents_helped` starts again with the calibrator.
+
+## As built in 0.6
+
+The calibrator checks it against the last minute's messages that two proven receivers heard, from six aircraft or more. Its counter must fit one steady clock within 1 km of its
+listed site. If it has no counter, they must be within its horizon. Probation ends once its time is up and it has passed 60 more checks than it has failed, which takes ten minutes or more
+(three checks with `--hours 0`). It begins again once the owner's moves add up to over 10 km.
+
+On three simulated worlds (`python benchmarks/auditions.py`), after a minute, 33 of 45 newcomers had shared enough aircraft. The 18 of those at their listed sites all agreed.
+The 15 that were 2 to 111 km out were all found, to 26 m at the median and 233 m at worst.

@@ -40,3 +40,14 @@ A name that no aircraft could have is refused too. The old test that `' OR 1 --`
 | one minute | 0.005 s | 0.003 to 0.009 s |
 
 The added time goes to the spans, and to the spell that each alert now changes. It is felt only when an index is built afresh, as it is once after this upgrade.
+
+## Cost
+
+The index is never pruned. `python -m benchmarks.spell_search` gives these figures for 300,000 spells over
+30 days, on one core of a busy 32-core machine:
+
+| | takes |
+| --- | --- |
+| the 692 spells of one aircraft | 0.04 s |
+| a full page of 5,000 | 0.4 s |
+| building the index, of 400 MB | 270 s |

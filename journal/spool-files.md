@@ -19,3 +19,15 @@ wrecked spool, and is renamed, never deleted.
 
 An SQLite spool is renamed and sent from where it lies. Converting it would need its size again, and the volunteer who most needs
 this release has a full disk. The reader steps over bad pages by asking for ever higher numbers.
+
+## What the forwarder does about each fault, in 0.6
+
+With a feed of 2.6 kB/s it takes 2 MB installed and 29 MB of memory (as of commit 2277befc). It writes nothing to the disk
+while the cluster answers, and at a rate of 0.58 GB a day while it does not.
+
+| fault | what it does |
+| --- | --- |
+| The disk is full, or refuses writes. | It logs an error, keeps 16 MB more in memory, and then drops new frames until the cluster answers. |
+| A file of the spool cannot be read just now, as for want of memory or file handles. | It logs an error, goes on spooling, and sends nothing newer until it can. |
+| Part of the spool fails its checksum, or the disk fails to give it for 30 s. | It logs an error, and sends all but the frames in that part. A file that could not be read is kept as `*.damaged-TIME`, which you may delete. |
+| The wall clock steps. | Nothing: frames are aged by uptime. Across a reboot only the wall clock can tell, so those frames are judged, but their times are not evidence. |

@@ -20,3 +20,12 @@ Eleven boxes are tested in both windings. That still read a box such as -120° t
 Every process holds the registry, and held each vertex as a list of two floats. It now keeps the stored bytes, and only a scorer on duty
 makes shapes of them. The stored format did not change. Ten regions of 50,000 vertices added 1,619 MiB to an `up` cluster of 22 processes,
 and now add 448 MiB (one run each). About half of that is the bytes, at 19 a vertex in each process.
+
+## How a long edge is read
+
+An edge that spans more than 180° as written is read
+as written where the short way round would leave only a sliver, as with a box from -179° to 179°, or
+would be over 90° long and not within the Pacific (100° E to 65° W). It is read the short way if the
+ring would otherwise cross itself, or if that makes it at most 30° long, or at most 90° in a ring that
+then winds anticlockwise. What is left could mean either, as a box from -120° to 120° does, and is
+refused: give each long edge a vertex in its middle.

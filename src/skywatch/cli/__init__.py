@@ -29,7 +29,8 @@ _SECTIONS = {
         "up init serve status start machines reshard upgrade use-nats deploy-files"
     ),
     "For administrators, to give access": (
-        "operators airspace token tokens webhooks receivers hubs joining credentials audit"
+        "operators airspace token tokens webhooks receivers hubs joining public-map credentials "
+        "audit"
     ),
     "For administrators, to keep the data": "backup restore retention object-store give-up",
     "For developers": "evaluate bench",

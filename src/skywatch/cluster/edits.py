@@ -352,6 +352,8 @@ def rearrange(registry: Registry, change: Callable[[Layout], Layout]) -> Change:
 
 
 def configure(registry: Registry, **settings: float | None) -> Change:
+    if settings.get("public_map_after_hours") is not None:
+        _require_edition(3, "the public map")
     return Change(settings=replace(registry.settings, **settings))
 
 

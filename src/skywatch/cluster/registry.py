@@ -204,6 +204,7 @@ class Settings(msgspec.Struct, frozen=True):
     joins_per_hour: int = 0  # of volunteers with no invitation, in the whole cluster
     probation_hours: float | None = 24.0  # at least; None leaves its end to an administrator
     object_store: ObjectStore | None = None  # that the archive goes to
+    public_map_after_hours: int | None = None  # anybody may see interference this old; None if not
 
 
 class Predecessor(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ from tests.live.console.browser import fly, lone, say
 from tests.live.delivery.outcomes import WEST, point, verdict
 from tests.live.delivery.test_area_events import ring
 from tests.live.gateway.rig import Stream
-from tests.live.gateway.test_reports import jam_and_track
+from tests.live.gateway.test_reports import count, jam_and_track
 
 COUNT_WAKINGS = """
 window.woken = [];
@@ -135,3 +135,13 @@ async def test_an_incident_is_played_back_with_the_traffic_of_its_time(opened):
     )
     await page.get_by_role("button", name="Play").click()
     await expect(page.locator("#then")).to_contain_text("1 suspect")
+
+
+async def test_anybody_can_see_the_public_map_once_it_is_published(opened):
+    rig, page = opened
+    await count(rig, 0, (WEST, (20, 5)))
+    await page.goto("/map#2023-11-15")
+    await expect(page.locator("#said")).to_contain_text("publishes no map")
+    await rig.edit(edits.configure(rig.registry, public_map_after_hours=24))
+    await page.reload()
+    await expect(page.locator("#said")).to_contain_text("1 cell was often affected")

@@ -4,6 +4,7 @@ import asyncio
 import csv
 import io
 import random
+import time
 from collections import Counter
 
 import numpy as np
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from skywatch.base import hexagons
 from skywatch.client import Client
+from skywatch.cluster import edits
 from skywatch.cluster.logs import INTERFERENCE, INTERFERENCE_DAYS
 from skywatch.formats.reports import Passes, Place, encode_passes
 from skywatch.formats.spells import Spell
@@ -24,16 +26,16 @@ from skywatch.live.gateway.history import AlertTables
 from skywatch.live.gateway.reports import totals
 from skywatch.storage.log import Entry
 from tests.live.airspace.skies import feature, written
-from tests.live.delivery.outcomes import WEST
+from tests.live.delivery.outcomes import EAST, NOWHERE, WEST
 from tests.live.gateway.rig import Stream
 from tests.live.gateway.test_coverage import area_at
 from tests.live.gateway.test_queries import Api
-from tests.live.gateway.test_reports import MIDNIGHT, jam_and_track
+from tests.live.gateway.test_reports import MIDNIGHT, count, jam_and_track
 
 
-def some_spells(count):
+def some_spells(many):
     pick = random.Random(1)
-    for _ in range(count):
+    for _ in range(many):
         since = MIDNIGHT + pick.uniform(0, 5 * DAY_S)
         effect = pick.choice(["spoofed", "no_fix", "degraded"])
         spell = Spell(f"{pick.randrange(30):06x}", effect, since, since + 30)
@@ -53,8 +55,8 @@ def indexed(path, spells):
         (s.since + 7200, replace(s, last_seen=s.since + 90, ending="recovered")) for s in spells
     ]
     tables = AlertTables(str(path))
-    for number, (time, spell) in enumerate(sorted(versions, key=lambda each: each[0]), 1):
-        step = Step(time, Position(0, [0]), [], {}, None, spells=[spell])
+    for number, (at, spell) in enumerate(sorted(versions, key=lambda each: each[0]), 1):
+        step = Step(at, Position(0, [0]), [], {}, None, spells=[spell])
         tables.add([Entry(number, encode_step(step), 1)])
     return tables
 
@@ -130,11 +132,34 @@ async def test_the_map_takes_any_span_and_a_band_of_levels(rig):
         return (answer["since"] - MIDNIGHT) / 3600, area["flights"], area["affected"]
 
     for first, end in (0, 144), (-500, 900), (5, 100), (24, 48), (48, 72), (7, 30), (119, 130):
-        count = sum(first <= hour < end for hour in hours)
-        assert await at_west(first, end) == (first, 10 * count, count)
+        held = sum(first <= hour < end for hour in hours)
+        assert await at_west(first, end) == (first, 10 * held, held)
     assert await at_west(0, 144, min_fl=200) == (0, 140, 20)
     assert await at_west(0, 144, max_fl=300) == (0, 100, 0)
     await entries.trim(7)
     assert await at_west(25, 31) == (24, 40, 4)  # only its day's total is left
     for bad in "min_fl=150", "min_fl=200&max_fl=200", "max_fl=0":
         assert (await api.gateway.get(f"/v1/interference?{bad}")).status == 400
+
+
+async def test_the_public_map_is_off_then_delayed_and_shows_only_affected_cells(rig):
+    api, now = await Api.of(await rig.gateway()), time.time()
+    old, new = (now // 3600 - 30) * 3600, (now // 3600 - 1) * 3600
+    await count(rig, old - MIDNIGHT, (WEST, (20, 5)), (EAST, (50, 1)))
+    await count(rig, new - MIDNIGHT, (NOWHERE, (20, 9)))
+
+    async def published(at):
+        day = time.strftime("%F", time.gmtime(at))
+        return await api.ask("get", "/v1/public/interference", "nobody", params={"day": day})
+
+    assert await published(old) == 404
+    await rig.edit(edits.configure(rig.registry, public_map_after_hours=2))
+    (area,) = (await published(old))["areas"]
+    assert area == {
+        "level": "high",
+        "cells": hexagons.names(hexagons.cells_at(*np.array([WEST]).T)),
+    }
+    assert (answer := await published(new)) == 404 or not answer["areas"]
+    assert await published(now + 2 * DAY_S) == 404
+    await rig.edit(edits.configure(rig.registry, public_map_after_hours=None))
+    assert await published(old) == 404

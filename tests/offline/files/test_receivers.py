@@ -25,6 +25,7 @@ def read(tmp_path, text, encoding="utf-8"):
         "sep=,\nOur receivers,,,,\n\n" + CLEAN.replace("\n", "\n,,,,\n\n"),
         CLEAN.replace("alt_m\n", "alt_m,notes\n").replace("1250", '1250,"roof, north\nside"'),
         CLEAN.replace("\n", ",,\n"),
+        CLEAN.replace("lat,lon,alt_m", "Latitude,Longitude,Altitude (m)"),
     ],
 )
 def test_a_list_reads_the_same_however_it_was_saved(tmp_path, text):

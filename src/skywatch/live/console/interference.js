@@ -18,7 +18,7 @@ const BANDS = {
   "300": "FL300 and above",
 };
 const MOST_DAYS = 366;
-const LEVELS = {
+export const LEVELS = {
   low: { fill: "#1f5f55", words: "Under 2%" },
   medium: { fill: hatching(colour.unknown, true), words: "2 to 10%" },
   high: { fill: colour.suspect, words: "Over 10%" },

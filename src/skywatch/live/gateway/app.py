@@ -22,6 +22,7 @@ from skywatch.live.gateway import (
     marking,
     picture,
     playback,
+    public_map,
     replays,
     route,
     spells,
@@ -50,6 +51,7 @@ _ROUTED = (
     exports,
     airspace,
     playback,
+    public_map,
     route,
     statistics,
 )
@@ -61,6 +63,7 @@ _READ_QUERIES = {
     incidents.incidents,
     interference.interference,
     playback.playback,
+    public_map.public_map,
     spells.joined,
     spells.spells,
     statistics.statistics,
@@ -71,6 +74,7 @@ _PAGES = {
     **{f"/console/{file.relative_to(_CONSOLE)}": file for file in _CONSOLE.rglob("*.*")},
     "/": _CONSOLE / "index.html",
     "/receiver": _CONSOLE / "receiver.html",
+    "/map": _CONSOLE / "map.html",
     "/join": _CONSOLE / "join.html",
     "/worker.js": _CONSOLE / "worker.js",  # a service worker serves only its own folder and below
     "/v1/openapi.yaml": Path(__file__).with_name("openapi.yaml"),
@@ -102,6 +106,7 @@ def make_app(gateway: Gateway) -> web.Application:
     app[route.QUEUE] = Queue(1)
     app[playback.QUEUE] = Queue(1)
     app[playback.REGIONS] = {}
+    app[public_map.ANSWERS] = public_map.Answers()
     app[interference.HOURS] = interference.Hours(gateway.node.store, app[maps.MAPS])
     app[area_events.REPORTS] = Queue(1)
     app[joining.JOINS] = deque()
@@ -110,7 +115,7 @@ def make_app(gateway: Gateway) -> web.Application:
     for module in _ROUTED:
         app.add_routes(module.routes)
     app.add_routes(web.get(path, _page) for path in _PAGES)
-    app.router.add_get("/{page:join|receiver}/", _without_slash)
+    app.router.add_get("/{page:join|receiver|map}/", _without_slash)
     app.router.add_get("/gateways", _gateways)
     app.on_response_prepare.append(_add_headers)
     return app

@@ -623,6 +623,28 @@ paths:
           description: Saved on a majority.
           content: { application/json: { schema: { $ref: "#/components/schemas/Enrolment" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/public/interference:
+    get:
+      summary: The cells in which flights were often affected on one day, if that map is published
+      description: It needs no token. The answer is 404 while the map is off, and for a day that is too recent.
+      security: []
+      parameters:
+        - { name: day, in: query, description: By default the newest., schema: { type: string, format: date } }
+      responses:
+        "200":
+          description: A cell that is in no area was seldom affected, or not watched.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [day, since, until, areas]
+                properties:
+                  areas:
+                    type: array
+                    items:
+                      $ref: "#/components/schemas/Cells"
+                      properties: { level: { enum: [medium, high] } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/join:
     get:
       summary: Whether anybody may join

@@ -17,6 +17,11 @@ from skywatch.base.errors import InputError
 from skywatch.base.jit import Array
 
 _BATCH_ROWS = 1 << 16
+_OWN_NAMES = {
+    "latitude": "lat",
+    **dict.fromkeys(["longitude", "long", "lng"], "lon"),
+    **dict.fromkeys(["altitude_m", "height_m", "elevation_m"], "alt_m"),  # with no unit, maybe feet
+}
 _TITLE_ROWS = 50
 _NUMBER = r"^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$"
 _DIGITS = re.compile(r"[\s\"]*[-+\N{MINUS SIGN}]?\d[\d.,]*[\s\"]*")
@@ -152,7 +157,10 @@ def _find_header(path: Path, file: TextIO, names: Sequence[str]) -> tuple[int, s
     for line, text in enumerate(itertools.islice(file, _TITLE_ROWS), 1):
         for separator in ",;\t|":
             cells = next(csv.reader([text], delimiter=separator, skipinitialspace=True))
-            header = [re.sub(r"[\s-]+", "_", cell.strip().lower()) for cell in cells]
+            header = [re.sub(r"[\s()-]+", "_", cell.lower()).strip("_") for cell in cells]
+            header = [
+                name if (own := _OWN_NAMES.get(name, name)) in header else own for name in header
+            ]
             if set(names) <= set(header):
                 return line, separator, header
             nearest = max(nearest, header, key=lambda found: len(set(names) & set(found)))

@@ -5,7 +5,7 @@ which count up in the order of the file; it is null if the last row with the sam
 the same. `lag_floor` is the feed's floor, from which the lag follows as it did on the ingest node,
 and `own_lag_s` is the lag wherever it does not.
 
-Any values come back exactly. docs/archive.md does the same in SQL.
+Any values come back exactly. offline/views.sql does the same in SQL.
 """
 
 from typing import Final
