@@ -94,7 +94,7 @@ async def test_an_incidents_page_is_live_keeps_its_story_and_shows_news(opened):
     await expect(details).to_contain_text(markup)
     await expect(present).to_contain_text("Out by0.8 NM")
     flight = fly(rig, lambda seq: [verdict(0xABCDEF, WEST, seq=seq, heard=(50.1, 5), began=NOW)])
-    await expect(present).to_contain_text("Out by5.8 NM")
+    await expect(present).to_contain_text("Out by6.0 NM")
     flight.cancel()
     await details.get_by_role("button", name="Dismiss").click()
     await expect(details.locator("h2")).to_contain_text("dismissed")
