@@ -16,6 +16,7 @@ from skywatch.cluster.planning.folders import local_folder, spread_folders, whol
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.registry import (
     FORMAT,
+    Airspace,
     Author,
     Change,
     Hub,
@@ -87,6 +88,7 @@ def test_every_field_of_the_registry_is_restored():
         ever_enrolled=[b"withdrawn"],
         owners={"r0": Owner(b"key", 1.0, True, 1.0)},
         invitations=[Invitation(b"code", "club", 2, 9.0)],
+        airspace={"fir": [Airspace("fir", "EETT", None, 0, None, None, b"shape")]},
         author=Author(1.0, "somebody"),
     )
     assert all(getattr(everything, field.name) for field in fields(Change))

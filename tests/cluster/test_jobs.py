@@ -21,7 +21,7 @@ pytestmark = pytest.mark.cluster
 
 MIXED = Jamming(aircraft=16, no_fix=0.5, dropout=0, after_s=10, lasts_s=25)
 WORLD = replace(SMALL, duration_s=50, attacks=(), jamming=MIXED, twins=0)
-PREFIXES = tuple("ABCDEFGHIJKLM")
+PREFIXES = tuple(f"SIM{digit}" for digit in "01234")
 
 
 @pytest.fixture(scope="module")
@@ -127,7 +127,6 @@ def test_a_rescore_finds_the_same_incidents_and_lists_the_verdicts_that_differ(r
     assert all(
         stored.get(each["stored_id"]) == each["stored"] != each["rescored"] for each in changed
     )
-    print(said.stdout)
     assert len(changed) < 0.15 * len(run.verdicts)
     assert pq.read_table(tmp_path / "spells.parquet")["effect"].to_pylist().count("no_fix") >= 4
     nothing = run.cluster.run(
@@ -144,4 +143,4 @@ def test_one_command_gives_views_of_the_archive(run):
     (database := duckdb.connect()).sql(wait_until(archived, 150))
     stored = dict(database.sql("select id, verdict from verdicts").fetchall())
     assert stored and stored.items() <= {(v["id"], v["verdict"]) for v in run.verdicts + run.late}
-    assert database.sql("select count(*) from receptions where frame is null").fetchone() == (0,)
+    assert database.sql("select count(*) from receptions where frame is null").fetchall() == [(0,)]

@@ -64,7 +64,7 @@ class Bodies:
             return self._text([await asyncio.to_thread(self._page, subject)]) if was_paged else None
         if _id(subject) in self._standing:
             return None if self._needs_page(subject) else self._folded(_id(subject))
-        if isinstance(subject, Alert) and self._needs_page(subject := self._latest(subject)):
+        if isinstance(subject, Alert) and self._matters(subject := self._latest(subject)):
             opened = self._saved.state.find(subject.incident)
             due = (opened.opened if opened else subject).issued + LONE_AFTER_S
             await asyncio.sleep(min(due - self._node.now(), LONE_AFTER_S))
@@ -117,12 +117,17 @@ class Bodies:
         return bool(found and self._operator in (found.told or ()))
 
     def _needs_page(self, subject: _Subject) -> bool:
-        """An event's page stands for its incidents."""
+        """An event's page stands for its incidents, but not for one that may be another attack."""
         if not isinstance(subject, Alert):
             return True
         known = self._saved.state.find(subject.incident)
         event = (known.latest if known else subject).area_event
-        return self._matters(subject) and not (self._hook.area_events and self._was_told(event))
+        is_covered = (
+            self._hook.area_events
+            and self._was_told(event)
+            and subject.incident not in self._saved.state.areas.events[event or ""].news.strays
+        )
+        return self._matters(subject) and not is_covered
 
     def _passes(self, subject: _Subject) -> bool:
         if not isinstance(subject, Alert):

@@ -1,0 +1,55 @@
+# Fitting into users' work
+
+**Problem.** A trial of each kind of user, from the manual, found that the core worked and then each met a wall. This entry has the choices behind what was built for them.
+
+## True positions in readsb
+
+readsb's source shows why a first trial changed nothing. It ranks its inputs, and only the priority one outranks ADS-B. It also drops a line that is dated before the last position that it took,
+and our points are one or two seconds old, while the claims are new. So a line has no time of its own, and the point is carried on to the present by its course and speed.
+
+readsb still accepts a claim that the aircraft could have reached since its last position. Lines go ten times a second to keep that reach small. In the first run with a real readsb, which was also the cluster's hub,
+all of 203 shown positions of spoofed aircraft and all of 347 of jammed ones were within the track's radius. Other rates were not tried.
+
+## One page for an event
+
+| option | verdict |
+| --- | --- |
+| Leave grouping to Alertmanager | Not built. An event's first victims have no `area_event` yet, and Slack has no grouping. |
+| Post the current state, and keep no cursor | Not built. It suits Alertmanager, but Slack needs a record of what was said. A time as that record fails when an incident reaches an operator after it opened. |
+| Turn each saved message into at most one page | Chosen. The cursors that exist make it at least once, and a set in memory only spares repeats. |
+
+An incident's first alert comes about 2 s after the onset, and its event's notice after 5 to 7 s. So a lone incident's page waits 10 s. The console cannot wait that long, so it wakes a person for the first victim and takes the event as told.
+
+Alertmanager ends a page five minutes after it last heard of it. That would turn our failure into an all-clear, so each page is given a day.
+
+## Fleets
+
+A fleet is stored inside the packed region, beside its geometry. A new field of `Operator` was the first idea. But the digest of each operator in the last file covers its encoding, so after an upgrade `up` would have
+taken every operator for changed, and undone commands. Inside the region, the rerouting of revisions, exports by the region of the time, restores and the audit log all needed no change.
+
+Routing by callsign has one trap: a revision or a `lost` must follow its verdict, and the callsign can arrive or change in between. The writer remembers each fleet aircraft's callsign by `seq`. A new writer reads the last 20 s of its log before
+its first tick, if any fleet goes by callsign. What that adds to a failover was not measured.
+
+## Routes
+
+The first version sampled the middle of each 4 km step. A test's descent to the ground within one step was then called `clear`. Each step now takes the worse of its ends.
+
+## A month
+
+Spells are rows in each gateway's index. Each finished hour also has a digest, in columns, which is made again if one of its spells changes. `python -m benchmarks.spell_search`, on a busy machine, adds up 300,000 spells over 30 days
+by 288 FIRs in 0.42 s, and one operator's 7,573 in 0.07 s. For comparison, a page of 5,000 plain spells takes 0.17 to 0.32 s, so the month would take 10 s or more from those. The index grew from 400 to 522 MB, with the places that the benchmark now gives its spells.
+
+The map of interference had two entries a minute, or 89,000 a month. The dispatcher now also saves each day's total, in a ledger that is never trimmed. A flight counts in the one band of levels in which it entered a cell, so that bands add up.
+
+## The public map
+
+A map of all flights would draw a disc round each lone receiver. Showing only well-covered cells would leave arcs, and would leak the present coverage. So it has only the cells that were often affected, whose places come from tracks or claims.
+
+## Compiled code in the wheel
+
+Compiling everything for `x86-64-v3` at all times would make every cache portable, but would change what a machine with a newer processor runs from a clone. So the wheel's code is a read-only second place to look. It is used only if
+the source's digest, Numba's version and Python's all match, and the processor has those features.
+
+## Not built
+
+A volunteer's own map of coverage, with its history. A container file.
