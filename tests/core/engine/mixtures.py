@@ -232,10 +232,10 @@ def count(mixture, queries):
     return {name: db.sql(each).count("*").fetchall()[0][0] for name, each in queries.items()}
 
 
-DATED = """
+DATED = f"""
 -- `unlagged` is when it would have come with no lag on its line.
 create table heard as select c.*, f.server_time as unlagged
-    from copies c join frame_rows f on f.id = c.id % {frames};
+    from copies c join frame_rows f on f.id = c.id % {{frames}};
 -- Each verdict with the sending that suits its time best, if its bytes were sent more than once.
 -- `least_s` is the delay that all feeds have always had.
 create table dated as
@@ -250,6 +250,28 @@ create table dated as
     join sent s on s.bytes = v.bytes
     join (select bytes, max(clock) > 0 as counted from copies group by bytes) c on c.bytes = v.bytes
     where revision = 0 group by all;
+-- Each copy by which one source showed that it had heard its bytes before.
+create table again as
+    select bytes, given, turn, server_time - lag(server_time) over source as apart_s
+    from (
+        select bytes, receiver, if(clock = 0, connection, -1) as path, min(given) as given,
+            min(server_time) as server_time, max(flags // 64) as turn
+        from copies where flags & 8 = 0 group by bytes, receiver, path, if(clock = 0, id, clock)
+    ) window source as (partition by bytes, receiver, path order by given, server_time)
+    qualify apart_s is not null;
+-- Copies with no counter, whose sending came over 2 s after the last verdict on its bytes.
+-- One is `unshown` if no source had yet counted a repeat of them, or a lap since they were first
+-- sent. Then the same input comes from a slow copy of an aircraft that repeats nothing.
+create table silent as
+    select h.id, h.bytes, unlagged, given, issued as last_issued, not exists (
+        from again a where a.given < h.given and a.bytes[3:8] = h.bytes[3:8] and (
+            a.bytes = h.bytes or apart_s > 5 and turn = 0
+            and a.given > (select min(given) from copies c where c.bytes = h.bytes)
+        )
+    ) as unshown
+    from heard h asof join sent s on h.bytes = s.bytes and unlagged >= s.time
+    asof join verdicts v on h.bytes = v.bytes and given + {LONGEST_HOLD_S} >= issued
+    where clock = 0 and flags & 12 = 0 and issued < s.time - 2;  -- neither a backlog nor an echo
 """
 AMBIGUOUS = """counterless and (
     bytes not in (select bytes from copies where clock > 0)
@@ -260,11 +282,7 @@ WRONG = {
     "short": BREACHES["no verdict"],
     "second seq": "from counts where numbered > sent and (sent = 1 or not counterless)",
     "spare": f"from counts where judged > if({AMBIGUOUS}, copies, sent)",
-    "2 s unjudged": f"""
-        select h.id, h.bytes, unlagged, given, issued as last_issued from heard h
-        asof left join verdicts v on h.bytes = v.bytes and given + {LONGEST_HOLD_S} >= issued
-        where clock = 0 and flags & 12 = 0  -- neither a backlog nor an echo
-        and issued < unlagged - 4  -- the simulator's own feeds take up to 2 s""",
+    "2 s unjudged": "from silent where not unshown",
     "order": "select distinct a from ({}\n) t(a, b)".format(
         BREACHES["after a message that was both sent and seen later"]
     ),
@@ -285,6 +303,7 @@ WRONG = {
 }
 """Each finds the breaches of one promise. Whatever its basis, no `time` may be `early`."""
 COSTS = {
+    "2 s, unshown": "from silent where unshown",
     "uncounted twice": f"from counts where sent = 1 and judged > 1 and {AMBIGUOUS}",
     "unjudged repeats": "select unnest(range(judged, sent)) from counts",
     "outvoted": "from paired where outvoted and error_m < 300",

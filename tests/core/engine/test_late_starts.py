@@ -81,7 +81,6 @@ def test_a_slower_second_path_keeps_the_order_with_no_counters(world):
     assert breaches(world, second_path(0.7)) == {}
 
 
-@pytest.mark.xfail(reason="slower-path-misorders", strict=True, raises=AssertionError)
 def test_so_it_does_in_another_sky():
     world = World(replace(HONEST, duration_s=135, seed=980, world_seed=980))
     world.frames["clock"] = 0

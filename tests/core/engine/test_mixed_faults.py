@@ -13,15 +13,7 @@ from tests.core.engine.worlds import World, replaying
 
 WORLDS_A_TEST = 5
 CEILINGS = {
-    6: {"2 s unjudged": 36},
-    11: {"2 s unjudged": 9},
-    21: {"short": 2},
-    26: {"2 s unjudged": 10},
-    31: {"2 s unjudged": 1},
-    41: {"2 s unjudged": 53, "by counter": 1},
-    51: {"after_seq": 1},
-    71: {"2 s unjudged": 17},
-    86: {"2 s unjudged": 6},
+    41: {"by counter": 1},
     96: {"order": 1},
 }
 """The breaches that are left, by each test's first seed. They may only fall."""

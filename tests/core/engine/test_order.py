@@ -118,14 +118,12 @@ def test_a_late_copy_is_a_repeat_only_if_two_counters_show_it(counted_s, message
     assert sum(frame in each for each in first) == messages
 
 
-A_BEAT = pytest.mark.xfail(reason="young-zeros-judge-twice", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("delay_s", [pytest.param(0.5, marks=A_BEAT), 1.0, 1.2, 2.0])
+@pytest.mark.parametrize("delay_s", [0.3, 0.5, 1.0, 1.2, 2.0, 5.0])
 def test_two_slow_feeds_whose_young_zeros_hide_one_delay_add_no_verdict(delay_s):
     stage = Stage().fly(0, 10.1, by=range(6))
     frame = stage.frames[-1]
     stage.model.radios["zero"][6:] += delay_s
+    stage.model.radios["young"][6:] = 1
     for receiver in 6, 7:
         stage.hear(T0 + 10 + delay_s, int(frame, 16), receiver, clock=round(1010 * 12e6) + receiver)
     first = [v["frame"] for v in stage.fly(10.5, 20, by=range(6)).run() if not v["revision"]]

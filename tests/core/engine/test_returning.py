@@ -205,7 +205,6 @@ def test_one_counter_shows_a_lap_that_is_longer_than_its_marks_last(lap_s, first
     assert bodies(stage.run()) == stage.frames
 
 
-@pytest.mark.xfail(reason="stalled-laps-unjudged", strict=True, raises=AssertionError)
 def test_so_it_does_in_a_backlog_that_nothing_dates():
     stage = replayed(100, range(8), late_s=20, clocked=False, flags=BACKLOG, connection=1)
     assert judged(stage.run()) == Counter(stage.frames)

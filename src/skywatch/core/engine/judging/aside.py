@@ -95,7 +95,8 @@ def _passes_any(sky: Sky, message: Message, others: Array) -> bool:
         other = sky.messages[index]
         waiting = not other.judged and other.role in (Role.IN_LINE.value, Role.CONTESTED.value)
         sooner = precedence.first_arrival(other) + precedence.TOGETHER_S <= message.first_seen
-        if waiting and sooner and not proofs.until(message) + precedence.AT_ONCE_S < other.since:
+        shown = proofs.until(message) + precedence.AT_ONCE_S < other.earliest
+        if waiting and sooner and not shown:
             return True
     return False
 

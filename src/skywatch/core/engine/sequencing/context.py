@@ -58,6 +58,7 @@ class Feed(Row):
     queued: Int32
     set_aside: bool
     doubted: bool  # its zero proves no time
+    young: bool  # its zero may be late, so it shows no order and no repeat
     footing: UInt8
 
 
@@ -78,7 +79,7 @@ def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, first_rows: Array) ->
         feed.delay_s, feed.behind_s = radio.delay_s, radio.behind_s
         feed.floor, feed.connection = radio.floor, radio.connection
         feed.spread_s = spread_s if spread_s < np.inf else UNKNOWN_SPREAD_S
-        feed.zero, feed.queued = radio.zero, radio.queued
+        feed.zero, feed.queued, feed.young = radio.zero, radio.queued, radio.young != 0
         feed.zero_since, feed.zero_ends = radio.zero_since, int(radio.zero_ends)
         feed.footing = Footing.STEADY.value if spread_s < np.inf else Footing.UNLEARNED.value
         if radio.behind_s:

@@ -8,9 +8,9 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import DOUBLED, Copy
-from skywatch.core.engine.sequencing import dating, pools, proofs, redating, tags
+from skywatch.core.engine.sequencing import dating, pools, precedence, proofs, redating, tags
 from skywatch.core.engine.sequencing.context import Feed, Sky, Tick, Work
-from skywatch.core.engine.sequencing.identity import registers, repeats
+from skywatch.core.engine.sequencing.identity import hearers, registers, repeats
 from skywatch.core.engine.sequencing.identity.matching import match, plain_match
 from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
 from skywatch.core.engine.sequencing.records import (
@@ -75,6 +75,8 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             _note_further_copy(aircraft, arrival, message.claim.time)
         if reception.receiver >= len(feeds) and reception.clock:  # its site may be just corrected
             held = held or tags.is_same_radio(sky, message, reception)
+        if own != NONE and not reception.clock:
+            hearers.add_second_path(aircraft, message, sky.copies[own], reception)
         telling = message.third == NONE or message.placed or message.role != Role.IN_LINE.value
         if not held and message.count < room:
             _join(message, sky, reception, flags, feeds)
@@ -83,6 +85,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
                 copy = sky.copies[message.copies + message.count - 1]
                 measured = abs(reception.lag_s - lag_s) < SAME_S
                 proofs.take_in(message, copy, feeds[reception.receiver], sent, measured)
+                precedence.take_in(message, copy, feeds[reception.receiver])
         if not message.judged and message.role != Role.ANSWERED.value:
             time = message.claim.time
             message.first_seen = min(message.first_seen, reception.server_time)
@@ -95,7 +98,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
                 sky.due[slots[row]] = 0.0
         if message.registered:
             register = registers.register_of(sky, reception, tick.now)
-            repeats.prove(register, aircraft, message)
+            repeats.prove(register, aircraft, message, tick.now)
             sky.due[slots[row]] = 0.0
     return len(receptions)
 

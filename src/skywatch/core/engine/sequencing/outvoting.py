@@ -172,7 +172,7 @@ def leaves_no_room(aircraft: Aircraft, next_: Message) -> bool:
 @inner
 def collides(message: Message, other: Message) -> bool:
     """Whether the crowd heard the other so close in time that one transponder cannot send both."""
-    close = abs(other.claim.time - message.claim.time) < _LEAST_APART_S
+    close = abs(other.since - message.claim.time) < _LEAST_APART_S
     sure = (
         message.clocked and proofs.is_proven(other) and other.spread_s + message.spread_s < SURE_S
     )

@@ -20,7 +20,7 @@ from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing import proofs
-from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S
+from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed
 from skywatch.core.engine.sequencing.records import (
     ADRIFT_S,
     LONGEST_BATCH_S,
@@ -54,12 +54,30 @@ _HALF = 1 << 31  # of the range of a copy's `counter`
 
 
 @inner
+def take_in(message: Message, copy: Copy, feed: Feed) -> None:
+    """Decide its `earliest`, once `proofs` has taken in this copy.
+
+    A zero that is too early only makes that a looser bound. But a young zero may be too late, and
+    so may a lone one in a queue, where a step forward passes for a shorter wait.
+    """
+    vouched = not feed.young and abs(feed.zero + copy.reading_s - message.since) < _CLEAR_S
+    vouched |= message.earliest == message.since
+    checked = message.counters > 1 or message.prompt_counters > 0
+    message.earliest = message.since if vouched and checked else -math.inf
+
+
+@inner
 def goes_before(message: Message, other: Message, copies: Rows[Copy]) -> bool:
     """Of two that are waiting. A tie goes to `other`."""
     shown = shown_order(message, other, copies)
     if shown:
         return shown > 0
     arrived_s = other.first_seen - message.first_seen
+    either = max(first_arrival(message), first_arrival(other)) < min(
+        message.first_seen, other.first_seen
+    )
+    if either and message.steady and other.steady and abs(other.lead_s - message.lead_s) > _FAR_S:
+        return other.lead_s > message.lead_s  # a stalled log may hold an earlier copy of either
     if abs(arrived_s) >= TOGETHER_S:
         return arrived_s > 0.0
     apart_s, spread_s = other.claim.time - message.claim.time, message.spread_s + other.spread_s
@@ -73,8 +91,8 @@ def goes_before(message: Message, other: Message, copies: Rows[Copy]) -> bool:
 @inner
 def shown_order(message: Message, other: Message, copies: Rows[Copy]) -> int:
     """1 if `message` was shown to be sent before `other`, -1 if after, and otherwise 0."""
-    by_time = int(proofs.until(message) + AT_ONCE_S < other.since)
-    by_time -= int(proofs.until(other) + AT_ONCE_S < message.since)
+    by_time = int(proofs.until(message) + AT_ONCE_S < other.earliest)
+    by_time -= int(proofs.until(other) + AT_ONCE_S < message.earliest)
     if by_time:
         return by_time
     apart_s, spread_s = other.claim.time - message.claim.time, message.spread_s + other.spread_s
@@ -101,7 +119,7 @@ def shown_order(message: Message, other: Message, copies: Rows[Copy]) -> int:
 def order_to_last(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> int:
     """Above 0 if it was shown to be sent after the last numbered message, and below if before.
 
-    It is `_BY_PLACE` if nothing else shows that.
+    It is `_BY_PLACE` if nothing else shows that. One that a counter puts before is late for good.
     """
     if _follows_all(aircraft, message) or aircraft.next_seq == 1:
         return 1
@@ -116,6 +134,7 @@ def order_to_last(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> i
     own = copies[message.copies : message.copies + message.count]
     by_one = _by_one_receiver(last, own, apart_s, spread_s)
     if by_one:
+        message.overtaken |= by_one < 0
         return by_one
     if message.spread_s >= UNKNOWN_AGE_S:  # its place counts only within a backlog: aircraft circle
         return int(aircraft.last_spread_s >= UNKNOWN_AGE_S and _FAR_S < lead_s < _WAITING_S)
@@ -134,17 +153,18 @@ def is_overtaken(aircraft: Aircraft, message: Message, order: int, now: float) -
     if _follows_all(aircraft, message):
         return False
     if order > 0:  # but the last message may be out of order, or guessed times have bent its track
-        bent = order == _BY_PLACE and is_led_by_slow_feeds(aircraft, aircraft.last_time)
+        bent = order == _BY_PLACE and (
+            is_led_by_slow_feeds(aircraft, aircraft.last_time) or not message.steady
+        )
         seen = aircraft.latest_seen if bent else aircraft.unordered_seen
         return message.first_seen + TOGETHER_S <= seen
-    spread_s = message.spread_s + aircraft.last_spread_s
-    later = message.claim.time > aircraft.last_time + _CLEAR_S + 4.0 * spread_s
-    steady = later and spread_s < SURE_S and message.prompt
+    steady = _seems_next(aircraft, message)
     outranks = _is_the_crowds(message) and not (aircraft.last_strong or aircraft.last_timed)
     arrived = message.first_seen if steady or outranks else first_arrival(message)
     guessed = message.footing == Footing.BEHIND.value and aircraft.last_since > 0.0
     arrived = -math.inf if guessed else arrived  # a counter's copy of it may be on its way
-    told = now < aircraft.told_at + ADRIFT_S and not steady
+    ahead = (steady or message.since > aircraft.sent_by) and not message.lead_s < -_CLEAR_S
+    told = now < aircraft.told_at + ADRIFT_S and not ahead
     return order < 0 or told or arrived + TOGETHER_S <= aircraft.latest_seen
 
 
@@ -170,8 +190,8 @@ def seems_passed(aircraft: Aircraft, message: Message) -> bool:
     if message.spread_s >= UNKNOWN_AGE_S:
         return True
     rerouted = message.footing == Footing.STEADY.value and message.spread_s >= UNKNOWN_SPREAD_S
-    if rerouted and apart_s < _FAR_S:
-        return True  # no transponder sends so soon, so its new path is slower than is known
+    if rerouted and apart_s < (_FAR_S if _brought_the_last(aircraft, message) else _LATENCY_S):
+        return True  # its new path may be slower than the old one, whose copy may be stalled
     rough = message.spread_s + aircraft.last_spread_s > ROUGH_S
     doubted = apart_s < (_FAR_S if message.corroborated else _WAITING_S)
     doubted |= message.spread_s >= UNKNOWN_SPREAD_S and apart_s < SETTLE_S and lead_s > -SETTLE_S
@@ -196,10 +216,12 @@ def note_numbered(aircraft: Aircraft, message: Message, order: int) -> None:
     """Of any message that takes a `seq`, with its `order_to_last`."""
     if order <= 0:
         aircraft.unordered_seen = aircraft.latest_seen
-    if order <= 0 and not (message.prompt and message.spread_s < SURE_S):
+    if order <= 0 and not _seems_next(aircraft, message):
         aircraft.unordered_at = message.first_seen
     if not message.timed:
         aircraft.unproven_until = max(aircraft.unproven_until, message.first_seen)
+    if proofs.until(message) > message.claim.time + LONGEST_BATCH_S:
+        aircraft.belated_until = max(aircraft.belated_until, message.first_seen)
     aircraft.sent_by = max(aircraft.sent_by, proofs.until(message))
     aircraft.latest_seen = max(aircraft.latest_seen, message.first_seen)
 
@@ -225,6 +247,24 @@ def note_further_copy(aircraft: Aircraft, reception: Record) -> None:
 
 
 @inner
+def _brought_the_last(aircraft: Aircraft, message: Message) -> bool:
+    """Whether its first copy's connection also brought the last numbered message."""
+    stream, brought = (message.stamp.receiver, message.stamp.connection), False
+    for last in aircraft.last_copies[: aircraft.last_count]:
+        brought |= (last.receiver, last.connection) == stream
+    return brought
+
+
+@inner
+def _seems_next(aircraft: Aircraft, message: Message) -> bool:
+    """Whether steady feeds put it well after the last. A counter with no zero may have stepped."""
+    spread_s = message.spread_s + aircraft.last_spread_s
+    later = message.claim.time > aircraft.last_time + _CLEAR_S + 4.0 * spread_s
+    stepped = message.clocked and not message.counters
+    return later and spread_s < SURE_S and message.prompt and not stepped
+
+
+@inner
 def _is_the_crowds(message: Message) -> bool:
     return (
         message.third != NONE and message.prompt and message.clocked and message.spread_s < ROUGH_S
@@ -234,7 +274,7 @@ def _is_the_crowds(message: Message) -> bool:
 @inner
 def _follows_all(aircraft: Aircraft, message: Message) -> bool:
     """Whether it was sent after all that are numbered. Another engine's leave only `last_time`."""
-    return message.since > max(aircraft.sent_by, aircraft.last_time) + AT_ONCE_S
+    return message.earliest > max(aircraft.sent_by, aircraft.last_time) + AT_ONCE_S
 
 
 @inner

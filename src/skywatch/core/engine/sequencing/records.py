@@ -157,7 +157,8 @@ class Message(Row):
     prompt_counters: UInt8
     unbroken: bool
     young: bool  # its first copy came on a new connection
-    entered: bool  # its proven time is in the register of its bytes
+    sending: UInt32  # which of its register's sendings it is, from 1; or 0
+    earliest: Float64  # its `since`, if that cannot be late: see `precedence.take_in`
 
 
 MESSAGE = dtype_of(Message, padded_to=LINE)
@@ -263,8 +264,10 @@ class Aircraft(Row):
     generations: Seldom[UInt32]
     late_verdicts: Seldom[UInt32]
     votes: Seldom[Annotated[Rows[Vote], 6]]
-    recurred_since: Seldom[Float64]  # see `repeats.may_recur`
-    recurred_until: Seldom[Float64]
+    recurred_at: Seldom[Float64]  # when it was last shown to return to old bytes
+    belated_until: Seldom[Float64]  # the last arrival of one that may be well after its time
+    marked_by: Seldom[Annotated[Rows[Float64], 6]]  # when each part of the ring was last filled
+    forgotten_until: Seldom[Float64]  # marks from before then may have been overwritten
     marks: Seldom[Annotated[Rows[Int64], _MARKS]]  # a ring: see `hearers`
     adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for these three
     behind_at: Seldom[Float64]
@@ -300,6 +303,6 @@ BLANK_MESSAGE = np.zeros(1, MESSAGE)
 for _name in ("witness", "second", "third", "track", "fit"):
     BLANK_MESSAGE[_name] = NONE
 BLANK_MESSAGE["rank"] = BLANK_MESSAGE["slack_s"] = BLANK_MESSAGE["first_seen"] = np.inf
-BLANK_MESSAGE["since"] = -np.inf
+BLANK_MESSAGE["since"] = BLANK_MESSAGE["earliest"] = -np.inf
 for _name in CLAIM.names or ():
     BLANK_MESSAGE["claim"][_name] = np.nan

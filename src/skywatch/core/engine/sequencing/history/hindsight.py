@@ -7,6 +7,7 @@ from skywatch.base.geo import Point, distance_m, dot, minus, moved, to_point
 from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.outcome import UNTOLD, Verdict
+from skywatch.core.engine.sequencing import proofs
 from skywatch.core.engine.sequencing.context import Feed, Work
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import Entry, Page, cpr_steps
@@ -98,7 +99,13 @@ def after_seq(gap: Gap, aircraft: Aircraft, message: Message) -> int:
     """It takes two signs: its proven time among others that are proven, or its time and its place
     among messages whose order was shown. Outvoted ones may have taken seqs in the gap."""
     time, after = message.claim.time, NONE
-    if message.timed and aircraft.unproven_until < time - _LEAST_APART_S:
+    young = message.earliest != message.since and proofs.is_proven(message)
+    if (
+        message.timed
+        and gap.after != NONE
+        and not young
+        and aircraft.unproven_until < time - _LEAST_APART_S
+    ):
         after = _by_time(gap.entries, time)
     agreed = abs(gap.placed - time) < _ROOM_S and gap.on_path
     steady = message.timed or message.unbroken or (message.prompt and message.spread_s < SURE_S)

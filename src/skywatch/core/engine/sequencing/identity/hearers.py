@@ -16,9 +16,6 @@ from skywatch.core.engine.sequencing.history.chains import key_of
 from skywatch.core.engine.sequencing.records import Aircraft, Message
 from skywatch.core.intake.records import CLOCKED, HEARSAY, TURN
 
-LEAST_KEPT_S: Final = 22.0
-"""For which a mark lasts, however many receivers hear one transponder promptly."""
-
 _MOST_PROMPT: Final = 16  # marks of one message, or a hub's ring would hold only seconds
 _CODE_BITS: Final = 19
 _CODES: Final = (1 << _CODE_BITS) - 1
@@ -50,10 +47,21 @@ def remember(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> None:
 
 
 @inner
+def add_second_path(aircraft: Aircraft, message: Message, own: Copy, reception: Record) -> None:
+    """A message keeps one copy from each receiver, but with no counter each connection counts."""
+    if own.connection != reception.connection and not reception.flags & HEARSAY:
+        add(aircraft, key_of(message.head, message.body), reception, 0)
+
+
+@inner
 def add(aircraft: Aircraft, key: int, copy: Record, counter: int) -> None:
     name = _name_of(key, source_of(copy, counter))
     aircraft.marks[aircraft.next_mark] = name << _CODE_BITS | _code_of(counter)
     aircraft.next_mark = (aircraft.next_mark + 1) % len(aircraft.marks)
+    part, place = divmod(int(aircraft.next_mark), len(aircraft.marks) // len(aircraft.marked_by))
+    if not place:
+        aircraft.forgotten_until = aircraft.marked_by[part]
+        aircraft.marked_by[part - 1] = aircraft.last_judged
 
 
 @inner

@@ -12,9 +12,9 @@ import numpy as np
 from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
-from skywatch.core.engine.sequencing import pools, precedence, proofs, tags
+from skywatch.core.engine.sequencing import pools, precedence, tags
 from skywatch.core.engine.sequencing.context import Sky, Tick, Work
-from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S, Arrival, is_zeroed
+from skywatch.core.engine.sequencing.dating import Arrival, is_zeroed
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import hearers, memos, registers, repeats
 from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
@@ -44,8 +44,8 @@ def plain_match(aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick) -> t
     elif own != NONE:
         other = _shows_two(sky.copies[own], reception)
     else:
-        since, until = message.since, proofs.until(message) + SETTLE_S * (not message.counters)
-        other = _may_be_of_another(aircraft, arrival, message.claim.time, since, until, tick)
+        until = repeats.sent_by(message)
+        other = _may_be_of_another(aircraft, arrival, message.claim.time, until, tick)
     return (NONE, NONE) if other else (index, own)
 
 
@@ -57,7 +57,7 @@ def match(aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick, work: Work
     if tick.now >= aircraft.registered_until or not registers.get(register, registers.SENDINGS):
         index = _open_with_bytes(aircraft, sky.messages, reception)
         if index != NONE:
-            repeats.begin_with_open(register, aircraft, sky.messages[index], sky.copies)
+            repeats.begin_with_open(register, sky.messages[index], sky.copies)
         else:
             count = _look_up(aircraft, sky, arrival, False, tick, work)
             if not _is_repeated(reception):
@@ -90,14 +90,9 @@ def _is_further_copy(aircraft: Aircraft, arrival: Arrival, tick: Tick, work: Wor
         key, counter = entry.key, reception.clock & 0xFFFF_FFFF
         code = hearers.recall(aircraft, key, hearers.source_of(reception, counter))
         if not hearers.is_same_reception(code, reception):
-            until = repeats.sent_by(aircraft, entry)
-            if not code and arrival.sent > entry.time + hearers.LEAST_KEPT_S:  # it may have had one
-                if is_zeroed(arrival, tick.feeds) and _is_prompt_after(arrival, until):
-                    repeats.note_recurrence(aircraft, entry.time, tick.now)
-                elif _follows_in_order(aircraft, reception, entry.time):
-                    code = counter ^ 1 << 31
-                    hearers.add(aircraft, key, reception, code)  # as if it had heard that sending
-            if code or _may_be_of_another(aircraft, arrival, entry.time, -math.inf, until, tick):
+            until = repeats.closed_by(aircraft, entry)
+            lap = repeats.is_forgotten_lap(aircraft, reception, entry.time, until, tick.feeds)
+            if code or lap or _may_be_of_another(aircraft, arrival, entry.time, until, tick):
                 return False
             hearers.add(aircraft, key, reception, counter)
     if entry.seq and entry.seq == aircraft.last_seq:
@@ -107,30 +102,13 @@ def _is_further_copy(aircraft: Aircraft, arrival: Arrival, tick: Tick, work: Wor
 
 @inner
 def _may_be_of_another(
-    aircraft: Aircraft, arrival: Arrival, time: float, since: float, until: float, tick: Tick
+    aircraft: Aircraft, arrival: Arrival, time: float, until: float, tick: Tick
 ) -> bool:
-    """Whether a new hearer's time could show another sending than the one that is known."""
-    reception, sent, _ = arrival
-    if not reception.clock:
-        return sent > time + repeats.OVERDUE_S and repeats.may_recur(aircraft, time)
-    apart = sent > until + APART_S or sent + reception.lag_s < since - APART_S
-    return apart and reception.lag_s <= LONGEST_BATCH_S and is_zeroed(arrival, tick.feeds)
-
-
-@inner
-def _is_prompt_after(arrival: Arrival, time: float) -> bool:
-    return bool(arrival.sent > time + APART_S and arrival.reception.lag_s <= LONGEST_BATCH_S)
-
-
-@inner
-def _follows_in_order(aircraft: Aircraft, reception: Record, since: float) -> bool:
-    """Whether its counter puts it after the last message, and all order since then was shown."""
-    follows = False
-    for last in aircraft.last_copies[: aircraft.last_count]:
-        own = (last.receiver, last.connection) == (reception.receiver, reception.connection)
-        counted_s = clock_seconds(reception.clock, reception.flags) - last.reading_s
-        follows |= own and 0.0 < counted_s < hearers.LEAST_KEPT_S
-    return follows and aircraft.unordered_seen < since < aircraft.last_time
+    """Whether a new hearer's time could show another sending than one from `time`, by `until`."""
+    if arrival.reception.clock:
+        return arrival.sent > until + APART_S and is_zeroed(arrival, tick.feeds)
+    overdue = repeats.heard_at(arrival, tick.feeds) > time + repeats.OVERDUE_S
+    return overdue and repeats.may_recur(aircraft, time)
 
 
 @inner

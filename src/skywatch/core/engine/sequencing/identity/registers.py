@@ -1,7 +1,7 @@
 """What is known of bytes that an aircraft may have sent more than once: their *register*.
 
-It holds how many sendings have a verdict, how many each source has shown, and two lines of time
-with a bit for each moment. So a copy costs the same however many sendings there have been.
+It holds how many sendings have a verdict and by when they were sent, how many each source has
+shown, and a bit for each moment that has one. So a copy costs the same however many there are.
 """
 
 from typing import Final, NamedTuple
@@ -17,14 +17,11 @@ from skywatch.core.engine.sequencing.records import SETTLE_S, Aircraft
 from skywatch.core.intake.records import CLOCKED, MOST_TURNS, TURN
 from skywatch.core.intake.repeats import SAME_S
 
-SENDINGS, UNPROVEN = range(2)
-"""How many have a verdict, and how many of those have no proven time."""
-FIRST, FROM_HISTORY = range(2, 4)
-"""The second of the first, and whether it had closed when the register began."""
-JUDGED, PROVEN = range(4, 6)
-"""Lines of the sendings' times: as they were best known, and as far as they are proven."""
+SENDINGS, FROM_HISTORY, LATEST = range(3)
+"""How many have a verdict, whether the first had closed at the start, and the last proven time."""
 
-_UNPROVEN_BY, _COUNTER, _MARK, _BROUGHT, _SHOWN, _LEVEL, _CAME = range(6, 13)
+_FIRST, _OTHERS_BY, _LAST_BY = range(3, 6)
+_JUDGED, _COUNTER, _MARK, _BROUGHT, _SHOWN, _LEVEL, _CAME = range(6, 13)
 _NAME_BITS: Final = 4
 _MOMENTS_PER_S, _WORD = 16, 32
 _LOW: Final = 0xFFFF_FFFF
@@ -57,19 +54,45 @@ def put(register: Register, name: int, value: int) -> None:
 
 
 @inner
-def add_sending(register: Register, by: float) -> None:
-    """One more, of which it is known only that it was sent by then."""
-    if not may_be_unproven(register, by):
-        put(register, _UNPROVEN_BY, _moment_of(by) & _LOW)
-    put(register, SENDINGS, get(register, SENDINGS) + 1)
-    put(register, UNPROVEN, get(register, UNPROVEN) + 1)
+def first_of(register: Register) -> float:
+    """Returns the second of the first sending, from which its other times are counted."""
+    return float(get(register, _FIRST))
 
 
 @inner
-def may_be_unproven(register: Register, time: float) -> bool:
-    """Whether a sending at this time may be one of those that have no proven time."""
-    sooner = (get(register, _UNPROVEN_BY) - _moment_of(time)) & _LOW < _LOW // 2
-    return get(register, UNPROVEN) > 0 and sooner
+def time_of(register: Register, name: int) -> float:
+    return first_of(register) + get(register, name) / _MOMENTS_PER_S
+
+
+@inner
+def rough_by(register: Register) -> float:
+    """Returns a time by which all sendings that have no proven time were sent."""
+    return max(time_of(register, _OTHERS_BY), time_of(register, _LAST_BY))
+
+
+@inner
+def all_by(register: Register) -> float:
+    return max(rough_by(register), time_of(register, LATEST))
+
+
+@inner
+def add_sending(register: Register, time: float, by: float) -> int:
+    """Count one from about this time, which was surely sent `by` then. Returns its number."""
+    sendings = get(register, SENDINGS) + 1
+    put(register, SENDINGS, sendings)
+    put(register, _FIRST, get(register, _FIRST) if sendings > 1 else int(time))
+    put(register, _OTHERS_BY, max(get(register, _OTHERS_BY), get(register, _LAST_BY)))
+    put(register, _LAST_BY, max(_moment_of(by - first_of(register)), 0))
+    return sendings
+
+
+@inner
+def time_last(register: Register, since: float, until: float) -> None:
+    """Give the last sending its proven span."""
+    put(register, _LAST_BY, 0)
+    put(register, LATEST, max(get(register, LATEST), _moment_of(until - first_of(register))))
+    note_judged(register, since)
+    note_judged(register, until)
 
 
 @inner
@@ -140,24 +163,18 @@ def came_at_once(register: Register, copy: Record, seen: float) -> bool:
 
 
 @inner
-def draw(register: Register, line: int, since: float, until: float) -> None:
-    for word in range(_moment_of(since) // _WORD, _moment_of(until) // _WORD + 1):
-        name = line | word << _NAME_BITS
-        put(register, name, get(register, name) | _bits(word, since, until))
+def note_judged(register: Register, time: float) -> None:
+    name = _JUDGED | _moment_of(time) // _WORD << _NAME_BITS
+    put(register, name, get(register, name) | 1 << _moment_of(time) % _WORD)
 
 
 @inner
-def is_clear(register: Register, line: int, since: float, until: float) -> bool:
-    drawn = 0
-    for word in range(_moment_of(since) // _WORD, _moment_of(until) // _WORD + 1):
-        drawn |= get(register, line | word << _NAME_BITS) & _bits(word, since, until)
-    return not drawn
-
-
-@inner
-def _bits(word: int, since: float, until: float) -> int:
-    first = max(_moment_of(since) - word * _WORD, 0)
-    return (2 << min(_moment_of(until) - word * _WORD, _WORD - 1)) - (1 << first)
+def is_unjudged(register: Register, since: float, until: float) -> bool:
+    first, last, judged = _moment_of(since), _moment_of(until), 0
+    for word in range(first // _WORD, last // _WORD + 1):
+        bits = (2 << min(last - word * _WORD, _WORD - 1)) - (1 << max(first - word * _WORD, 0))
+        judged |= get(register, _JUDGED | word << _NAME_BITS) & bits
+    return not judged
 
 
 @inner

@@ -6,12 +6,12 @@ Copies are gathered into messages by their times. But times can be wrong, so suc
 | what shows another sending | why it is one |
 | --- | --- |
 | a count | One source has brought more copies than there are verdicts. |
-| a proven time | No sending that has a verdict can have been then. |
+| a time | No sending that has a verdict can have been then. |
 | 2 s with no verdict | It may not be. But bytes that keep coming must not go silent. |
 
-The last is only for copies that no zero dates. It gives a late verdict unless their own source has
-shown a repeat or the aircraft is frozen, so that a slow copy takes no second `seq`. So does a count
-that a second radio could have made. See journal/counting-and-proof.md.
+A time that is before another sending's gives only a late verdict, unless its copy came promptly.
+So no step back gives a second `seq`. The last row is only for copies that no zero dates. Its
+verdict is late too, unless their own source has shown a repeat or the aircraft is frozen.
 """
 
 from typing import Final
@@ -26,8 +26,8 @@ from skywatch.core.engine.sequencing.context import Feed, Sky, Tick
 from skywatch.core.engine.sequencing.dating import Arrival, is_zeroed
 from skywatch.core.engine.sequencing.history.pages import Entry
 from skywatch.core.engine.sequencing.identity import hearers, registers
-from skywatch.core.engine.sequencing.identity.registers import JUDGED, PROVEN, Register
-from skywatch.core.engine.sequencing.proofs import APART_S
+from skywatch.core.engine.sequencing.identity.registers import LATEST, SENDINGS, Register
+from skywatch.core.engine.sequencing.proofs import APART_S, UNSEEN_STEP_S
 from skywatch.core.engine.sequencing.records import (
     LONGEST_BATCH_S,
     NEXT_SENDING_S,
@@ -35,10 +35,12 @@ from skywatch.core.engine.sequencing.records import (
     SETTLE_S,
     UNKNOWN_AGE_S,
     Aircraft,
+    Footing,
     Message,
     Role,
 )
-from skywatch.core.intake.records import BACKLOG, HEARSAY, MOST_TURNS, TURN
+from skywatch.core.intake.clock import clock_seconds
+from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN
 from skywatch.core.intake.repeats import SAME_S
 
 SURPLUS: Final = -2
@@ -46,22 +48,23 @@ SURPLUS: Final = -2
 OVERDUE_S: Final = 1.7
 """With the error of a time, this is under the 2 s that are promised."""
 
+_RECURS_S: Final = 10.0
 _FROZEN: Final = TURN * (MOST_TURNS - 1)  # the flags of a last turn
 
 
 @inner
-def begin_with_open(
-    register: Register, aircraft: Aircraft, message: Message, copies: Rows[Copy]
-) -> None:
-    message.registered = True
-    _add(register, message.claim.time, message.spread_s, message.first_seen)
+def begin_with_open(register: Register, message: Message, copies: Rows[Copy]) -> None:
+    message.registered, guessed = True, message.footing == Footing.BEHIND.value
+    time = message.first_seen if guessed else message.claim.time
+    message.sending = registers.add_sending(register, time, sent_by(message))
+    registers.note_judged(register, time)
+    _note_time(register, message)
     for copy in copies[message.copies : message.copies + message.count]:
         if hearers.can_count(copy):
             registers.count(register, copy, int(np.int64(copy.counter)))
         if not copy.counter:
             registers.came_by_another_path(register, copy, message.claim.time)
             registers.came_at_once(register, copy, copy.heard + copy.lag_s)
-    prove(register, aircraft, message)
 
 
 @inner
@@ -69,133 +72,170 @@ def begin_with_closed(register: Register, aircraft: Aircraft, entries: Rows[Entr
     """With what `chains.look_up` found."""
     for entry in entries:
         registers.put(register, registers.FROM_HISTORY, 1)
-        _add(register, entry.time, UNKNOWN_AGE_S * (not entry.seq), sent_by(aircraft, entry))
-        if entry.seq and entry.time > aircraft.unproven_until:
-            _enter(register, entry.time, entry.time)
+        registers.add_sending(register, entry.time, closed_by(aircraft, entry))
+        if entry.seq:
+            registers.note_judged(register, entry.time)
 
 
 @inner
-def sent_by(aircraft: Aircraft, entry: Entry) -> float:
-    """A time by which a closed message had surely been sent, by zeros that may be a little late."""
-    if entry.seq and entry.time > aircraft.unproven_until:
-        return entry.time + LONGEST_BATCH_S
-    return max(entry.time + SETTLE_S, aircraft.unproven_until if entry.seq else 0.0)
+def sent_by(message: Message) -> float:
+    """The latest time that a sound zero could give it. Its hearers may be faster than any zero."""
+    zeroed = message.counters > 0 and message.earliest == message.since
+    return proofs.until(message) + SETTLE_S * (not zeroed)
+
+
+@inner
+def closed_by(aircraft: Aircraft, entry: Entry) -> float:
+    """The same, of a closed message."""
+    return max(entry.time + LONGEST_BATCH_S, aircraft.belated_until * (entry.seq > 0)) + SETTLE_S
 
 
 @inner
 def assign(register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick) -> int:
     """The open message that it joins, which may be a new one, or SURPLUS."""
     reception, sent, spread_s = arrival
-    if reception.flags & HEARSAY:
+    shown = 0 if reception.flags & HEARSAY else registers.take_in(register, aircraft, reception)
+    if not shown:
         return SURPLUS
-    known = registers.get(register, registers.SENDINGS)
-    shown = registers.take_in(register, aircraft, reception)
-    twin = at_once = False
-    if not reception.clock:
-        twin = registers.came_by_another_path(register, reception, sent)
-        at_once = registers.came_at_once(register, reception, reception.server_time)
-    if not shown or (twin and shown <= known):
-        return SURPLUS
-    index, earlier = _nearest(aircraft, sky, arrival, tick.feeds)
-    if shown > known:
-        late = at_once and not reception.flags & BACKLOG
-        if known and reception.flags < TURN:  # other bytes have come between
-            note_recurrence(aircraft, float(registers.get(register, registers.FIRST)), tick.now)
-    elif _is_overdue(register, aircraft, arrival, tick.feeds):
-        slow = reception.receiver < len(tick.feeds) and tick.feeds[reception.receiver].behind_s > 0
-        late = (shown < 2 or slow) and not (aircraft.hovering and known >= MOST_TURNS)
+    known, time = registers.get(register, SENDINGS), heard_at(arrival, tick.feeds)
+    twin = not reception.clock and registers.came_by_another_path(register, reception, sent)
+    late = not reception.clock and registers.came_at_once(
+        register, reception, reception.server_time
+    )
+    late &= not reception.flags & BACKLOG
+    if shown > 1 and reception.flags < TURN:  # other bytes have come between
+        _note_lap(register, aircraft, time, tick.now)
+    if shown == known and registers.get(register, registers.FROM_HISTORY):
+        first, until = registers.first_of(register), registers.all_by(register)
+        if is_forgotten_lap(aircraft, reception, first, until, tick.feeds):
+            shown, late = shown + 1, reception.flags & BACKLOG != 0
+    counts = shown > known
+    if not counts and _is_overdue(register, aircraft, arrival, twin, tick.feeds):
+        slow = twin or _is_behind(reception, tick.feeds)
+        late = twin or ((shown < 2 or slow) and not (aircraft.hovering and known >= MOST_TURNS))
+        counts = not (late and slow)
         if not (late or reception.clock):
             registers.catch_up(register, reception, known + 1)
-    elif index != NONE:
-        return index
-    else:
-        clear = registers.is_clear(register, JUDGED, sent - 0.5 * SAME_S, sent + 0.5 * SAME_S)
+    elif not counts:
+        index = SURPLUS if twin else _nearest(aircraft, sky, arrival, tick.feeds)[0]
+        if index != NONE:
+            return index
+        clear = registers.is_unjudged(register, sent - 0.5 * SAME_S, sent + 0.5 * SAME_S)
         dated = spread_s < UNKNOWN_AGE_S
         return _open(aircraft, sky, reception, tick.now) if clear and dated else SURPLUS
+    index, earlier = _nearest(aircraft, sky, arrival, tick.feeds)
     if index != NONE and sky.messages[index].role != Role.UNSHOWN.value and earlier != NONE:
         message = sky.messages[earlier]  # the sending that it shows is its source's last copy's
-        sent, spread_s = message.claim.time, message.spread_s
+        time, spread_s = message.claim.time, message.spread_s
     else:
         if index == NONE or sky.messages[index].role != Role.UNSHOWN.value:
             index = _open(aircraft, sky, reception, tick.now)
         message = sky.messages[index]
-    _show(register, message, sent, spread_s, max(reception.server_time, tick.now))
-    message.overtaken = late
+    message.role, message.repeat, message.overtaken = Role.UNSORTED.value, known > 0, late
+    if counts:
+        by = reception.server_time + SETTLE_S
+        sending = registers.add_sending(register, time, max(by, tick.now))
+        message.sending = sending * (by > tick.now)  # a stalled copy may show one that overtook it
+    if spread_s < UNKNOWN_AGE_S:
+        registers.note_judged(register, time)
     return index
 
 
 @inner
-def prove(register: Register, aircraft: Aircraft, message: Message) -> None:
-    """Once a copy has joined it, enter a message's proven time, which may show it to be new.
+def prove(register: Register, aircraft: Aircraft, message: Message, now: float) -> None:
+    """Once a copy has joined it: its time may show it to be new, or bound the last sending.
 
-    Most bytes are sent only once, so unless more are likely that takes two prompt counters. They
-    must show the very next beat, or be later than any feed is slow, since a young zero can have its
-    feed's delay in it.
+    Most bytes are sent only once, so unless more are likely that takes two prompt counters.
     """
-    unshown, since, until = message.role == Role.UNSHOWN.value, message.since, proofs.until(message)
-    if message.entered or not proofs.is_proven(message):
-        return
-    apart_s = proofs.UNSEEN_STEP_S if unshown and message.counters < 2 else APART_S
-    if unshown and not _are_likely(register, aircraft):
-        if message.prompt_counters < 2:
-            return
-        if registers.is_clear(register, PROVEN, since - proofs.UNSEEN_STEP_S, since):
-            apart_s = SETTLE_S
-    known = unshown and registers.may_be_unproven(register, since - apart_s)
-    if known and message.counters < 2:
-        return  # a second counter may yet tell them apart
-    if registers.is_clear(register, PROVEN, since - apart_s, until + APART_S):
-        message.entered = True
-        if unshown and not known:
-            _show(register, message, since, 0.0, since)
-        _enter(register, since, until)
+    time, apart_s = message.earliest, APART_S if message.counters > 1 else UNSEEN_STEP_S
+    if message.role == Role.UNSHOWN.value and time > registers.rough_by(register) + apart_s:
+        passed = time < registers.time_of(register, LATEST) + apart_s
+        clear = registers.is_unjudged(register, time - apart_s, time + UNSEEN_STEP_S)
+        believed = message.prompt_counters > 1 or _are_likely(register, aircraft)
+        if believed and (not passed or (clear and message.unbroken)):
+            _note_lap(register, aircraft, time, now)
+            message.role, message.repeat = Role.UNSORTED.value, True
+            message.overtaken = passed and not message.prompt_counters
+            message.sending = registers.add_sending(register, time, sent_by(message) * (not passed))
+            registers.note_judged(register, time)
+    _note_time(register, message)
 
 
 @inner
-def _enter(register: Register, since: float, until: float) -> None:
-    """The proven span of a sending that was unproven."""
-    registers.draw(register, PROVEN, since, until)
-    unproven = registers.get(register, registers.UNPROVEN)
-    registers.put(register, registers.UNPROVEN, max(unproven - 1, 0))
+def _note_time(register: Register, message: Message) -> None:
+    """If it is the last sending, and a prompt copy has proved its time, that replaces its bound."""
+    proven = message.prompt_counters and message.earliest == message.since
+    if proven and message.sending == registers.get(register, SENDINGS):
+        registers.time_last(register, message.since, proofs.until(message))
+
+
+@inner
+def _note_lap(register: Register, aircraft: Aircraft, time: float, now: float) -> None:
+    """Of another sending. A frozen position or a slow fix repeats too often to be a lap."""
+    if time > registers.first_of(register) + SETTLE_S * registers.get(register, SENDINGS):
+        aircraft.recurred_at = now
+
+
+@inner
+def is_forgotten_lap(
+    aircraft: Aircraft, reception: Record, first: float, until: float, feeds: Rows[Feed]
+) -> bool:
+    """Whether its receiver's mark from `first` may be gone, and its counter puts it after `until`.
+
+    That is by its copy of the last message, if all order since then was shown. Or it is by its
+    zero, unless it has waited, since a step forward then passes for a shorter wait.
+    """
+    if reception.receiver >= len(feeds) or first >= aircraft.forgotten_until:
+        return False
+    feed, later = feeds[reception.receiver], False
+    reading_s = clock_seconds(reception.clock, reception.flags | CLOCKED)
+    for last in aircraft.last_copies[: aircraft.last_count]:
+        later |= last.receiver == reception.receiver and 0 < reading_s - last.reading_s < _RECURS_S
+    later &= aircraft.unordered_seen < first and until < aircraft.last_time
+    sound = not (feed.young or feed.doubted or feed.queued or reception.flags & BACKLOG)
+    by_zero = until + UNSEEN_STEP_S < feed.zero + reading_s < reception.server_time + SAME_S
+    return later or (sound and by_zero)
 
 
 @inner
 def may_recur(aircraft: Aircraft, time: float) -> bool:
-    """Whether bytes that were sent then are from a spell in which it hovered or flew a loop."""
-    return aircraft.recurred_since - SETTLE_S <= time <= aircraft.recurred_until + SETTLE_S
+    """Whether it has hovered or flown a loop since about when it sent the bytes from then."""
+    return time < aircraft.recurred_at + _RECURS_S
 
 
 @inner
-def note_recurrence(aircraft: Aircraft, since: float, until: float) -> None:
-    joins = since <= aircraft.recurred_until + SETTLE_S
-    aircraft.recurred_since = min(aircraft.recurred_since, since) if joins else since
-    aircraft.recurred_until = until
+def heard_at(arrival: Arrival, feeds: Rows[Feed]) -> float:
+    """Its time for the rule of 2 s. A guess at a long delay counts for nothing."""
+    guessed = not arrival.reception.clock and _is_behind(arrival.reception, feeds)
+    return float(arrival.reception.server_time) if guessed else arrival.sent
+
+
+@inner
+def _is_behind(reception: Record, feeds: Rows[Feed]) -> bool:
+    return bool(reception.receiver < len(feeds) and feeds[reception.receiver].behind_s > 0)
 
 
 @inner
 def _are_likely(register: Register, aircraft: Aircraft) -> bool:
     """Whether these bytes are likely to be sent again."""
-    first = float(registers.get(register, registers.FIRST))
-    return registers.get(register, registers.SENDINGS) > 1 or may_recur(aircraft, first)
+    first = registers.first_of(register)
+    return registers.get(register, SENDINGS) > 1 or may_recur(aircraft, first)
 
 
 @inner
 def _is_overdue(
-    register: Register, aircraft: Aircraft, arrival: Arrival, feeds: Rows[Feed]
+    register: Register, aircraft: Aircraft, arrival: Arrival, twin: bool, feeds: Rows[Feed]
 ) -> bool:
     """With a counter, its own source must have shown that the aircraft is frozen."""
-    reception, sent, spread_s = arrival
+    reception, time = arrival.reception, heard_at(arrival, feeds)
     if reception.clock and (reception.flags < _FROZEN or reception.flags & BACKLOG):
         return False
-    known = registers.get(register, registers.SENDINGS)
-    if (
-        spread_s >= UNKNOWN_AGE_S
-        or is_zeroed(arrival, feeds)
-        or not _are_likely(register, aircraft)
-    ):
+    if arrival.spread_s >= UNKNOWN_AGE_S or is_zeroed(arrival, feeds):
         return False
-    ahead_s = OVERDUE_S if known <= 2 else NEXT_SENDING_S  # a slow copy may have dated the last
-    return registers.is_clear(register, JUDGED, sent - OVERDUE_S, sent + ahead_s)
+    few = registers.get(register, SENDINGS) <= 2  # a slow copy may have dated the last
+    ahead_s = OVERDUE_S if few or twin else NEXT_SENDING_S
+    silent = registers.is_unjudged(register, time - OVERDUE_S, time + ahead_s)
+    return silent and _are_likely(register, aircraft)
 
 
 @inner
@@ -223,19 +263,3 @@ def _open(aircraft: Aircraft, sky: Sky, reception: Record, now: float) -> int:
     index = pools.open_message(aircraft, sky, reception, now)
     sky.messages[index].registered, sky.messages[index].role = True, Role.UNSHOWN.value
     return index
-
-
-@inner
-def _show(register: Register, message: Message, time: float, spread_s: float, by: float) -> None:
-    message.role = Role.UNSORTED.value
-    message.repeat = registers.get(register, registers.SENDINGS) > 0
-    _add(register, time, spread_s, by)
-
-
-@inner
-def _add(register: Register, time: float, spread_s: float, by: float) -> None:
-    if not registers.get(register, registers.SENDINGS):
-        registers.put(register, registers.FIRST, int(time))
-    registers.add_sending(register, by)
-    if spread_s < UNKNOWN_AGE_S:
-        registers.draw(register, JUDGED, time, time)
