@@ -40,6 +40,7 @@ class Group(NamedTuple):
     behind: list[str]
     is_moving: bool = False  # to other machines, or to another size
     size: int = 0  # how many members it is meant to have
+    stored_bytes: int = 0
 
     @property
     def members(self) -> list[str]:
@@ -47,11 +48,11 @@ class Group(NamedTuple):
 
     @classmethod
     def of(cls, info: dict[str, Any] | None) -> Self | None:
-        cluster, config = ((info or {}).get(part, {}) for part in ("cluster", "config"))
+        cluster, config, state = ((info or {}).get(it, {}) for it in ("cluster", "config", "state"))
         if not cluster.get("leader"):
             return None
-        size = config.get("num_replicas", 0)
-        group = cls(machine_of(cluster["leader"]), [], [], "desired" in cluster, size)
+        sizes = config.get("num_replicas", 0), state.get("bytes", 0)
+        group = cls(machine_of(cluster["leader"]), [], [], "desired" in cluster, *sizes)
         for peer in cluster.get("replicas", []):
             # A silence of 0 means either never heard or heard this very moment.
             silent_ns, lag = peer.get("active", 0), peer.get("lag", 0)

@@ -2,8 +2,8 @@
 
 JetStream adds the new replica before it drops the old one. But it does not know of damage, and is
 content once a majority has caught up. So a lane changes by one replica at a time, only when those
-that stay and run have been read in full, and the next only when the new one has. A log's other
-lane works on meanwhile.
+that stay and run have been read in full, and the log's next only when the new one has. Its
+other lane works on meanwhile. Another log waits for that too, unless there was little to copy.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ from skywatch.storage.log.jetstream.connection import BROKEN, cancellable, conne
 from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.lanes import NatsLane, call
 from skywatch.storage.log.jetstream.links import Links
-from skywatch.storage.log.jetstream.placement import group_of
+from skywatch.storage.log.jetstream.placement import Group, group_of
 from skywatch.storage.log.jetstream.system import raft_states
 from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import peer_id
@@ -29,6 +29,8 @@ from skywatch.storage.log.server.scrub import is_whole, whole_elsewhere
 
 _LOOK_S: Final = 0.25
 _ANSWER_S: Final = 2.0
+_SMALL_BYTES: Final = 4 << 20
+"""A new replica serves no reads for its first 2 s, by when so much has long been copied."""
 _REGISTRY: Final = "registry_ledger"
 
 _log = structlog.get_logger()
@@ -67,34 +69,71 @@ async def settle(
     A lane that cannot move holds up only its own machines.
     """
     stuck, size = set[str](), size or links.access.replicas
-    while (groups := await lane_groups(links)) is not None:
-        alive = {name for name, link in links.all.items() if link.linked}
-        all_answer = alive == links.all.keys()
-        led = {lane: group for lane, group in groups.items() if group}
-        if under_way := [lane for lane, group in led.items() if group.is_moving]:
-            for lane in () if all_answer else under_way:  # one to a dead machine would never end
-                await call(links, f"STREAM.CANCEL_MOVE.{lane}")
-            return None
-        holders = {lane: _holders(links, group.members) for lane, group in led.items()}
-        sizes = {lane: group.size for lane, group in led.items()}
-        places = links.access.places
-        targets = [name for name in places if name in alive and name not in outgoing]
-        move = move_off(outgoing, holders, places, targets, stuck, sizes)
-        if not move and all_answer and not outgoing:
-            move = next_move(holders, places, evenly and {*sizes.values()} <= {size})
-        if not (change := move or next_resize(sizes, size, holders, targets, stuck)):
-            unled = [await _holders_unled(links, lane) for lane in groups.keys() - led.keys()]
-            is_done = all(unled) and (outgoing or not (unled or (evenly and not all_answer)))
-            unsized = (it > size or (it < size and not outgoing) for it in sizes.values())
-            is_done = is_done and not any(unsized)
-            return set().union(*holders.values(), *unled) if is_done else None
-        if pause:
-            await pause()
-        if not await _make(links, change, holders[change.lane]):
-            if move and not outgoing:
-                break
-            stuck.add(change.lane)
+    checks: dict[str, asyncio.Task[None]] = {}  # of new replicas, by log
+    async with asyncio.TaskGroup() as tasks:
+        while (groups := await lane_groups(links)) is not None:
+            led = {lane: group for lane, group in groups.items() if group}
+            all_answer = all(link.linked for link in links.all.values())
+            if under_way := [lane for lane, group in led.items() if group.is_moving]:
+                for lane in () if all_answer else under_way:  # one to the dead would never end
+                    await call(links, f"STREAM.CANCEL_MOVE.{lane}")
+                return None
+            checks = {log: check for log, check in checks.items() if not check.done()}
+            waiting = stuck | {lane for lane in led if _log_of(lane) in checks}
+            change = _next_change(links, led, outgoing, evenly, size, waiting)
+            if checks and not change:
+                await asyncio.wait(checks.values(), return_when=asyncio.FIRST_COMPLETED)
+            elif not change:
+                return await _holding(links, groups, outgoing, evenly, size)
+            else:
+                if pause:
+                    await pause()
+                group = led[change.lane]
+                if (added := await _make(links, change, _holders(links, group.members))) is None:
+                    stuck.add(change.lane)
+                    continue
+                checks[_log_of(change.lane)] = tasks.create_task(_check(links, change.lane, added))
+                if group.stored_bytes > _SMALL_BYTES:
+                    await checks[_log_of(change.lane)]
     return None
+
+
+def _next_change(
+    links: Links,
+    led: Mapping[str, Group],
+    outgoing: Collection[str],
+    evenly: bool,
+    size: int,
+    waiting: Collection[str],
+) -> Move | Resize | None:
+    holders = {lane: _holders(links, group.members) for lane, group in led.items()}
+    sizes, places = {lane: group.size for lane, group in led.items()}, links.access.places
+    targets = [name for name in places if links.all[name].linked and name not in outgoing]
+    move = move_off(outgoing, holders, places, targets, waiting, sizes)
+    if not move and len(targets) == len(places):
+        move = next_move(holders, places, evenly and {*sizes.values()} <= {size}, waiting)
+    return move or next_resize(sizes, size, holders, targets, waiting)
+
+
+async def _holding(
+    links: Links,
+    groups: Mapping[str, Group | None],
+    outgoing: Collection[str],
+    evenly: bool,
+    size: int,
+) -> set[str] | None:
+    """What `settle` returns, once it can make no change."""
+    led = {lane: group for lane, group in groups.items() if group}
+    unled = [await _holders_unled(links, lane) for lane in groups.keys() - led.keys()]
+    holders = {lane: _holders(links, group.members) for lane, group in led.items()}
+    if not all(unled) or any(group.size > size for group in led.values()):
+        return None
+    if not outgoing:
+        all_answer = all(link.linked for link in links.all.values())
+        is_uneven = bool(next_move(holders, links.access.places, evenly)) if all_answer else evenly
+        if unled or is_uneven or any(group.size < size for group in led.values()):
+            return None
+    return set().union(*holders.values(), *unled)
 
 
 def move_off(
@@ -147,7 +186,9 @@ def next_resize(
     return min(steps, key=lambda it: (it.lane == _REGISTRY) * (it.size - it.to), default=None)
 
 
-def next_move(holders: Holders, places: Places, evenly: bool = True) -> Move | None:
+def next_move(
+    holders: Holders, places: Places, evenly: bool = True, stuck: Collection[str] = ()
+) -> Move | None:
     """One that spreads a lane more widely, or else evens out two machines and spreads none less."""
     counts = Counter(machine for held in holders.values() for machine in held)
     # Some kinds of log are busy and others idle, so each kind is spread as well.
@@ -163,7 +204,7 @@ def next_move(holders: Holders, places: Places, evenly: bool = True) -> Move | N
         for lane, held in holders.items()
         for source in sorted(held)
         for target in places
-        if target not in held
+        if target not in held and lane not in stuck
     )
     best = max(moves, key=gain, default=None)
     return best if best and gain(best) >= ((0, 2) if evenly else (1,)) else None
@@ -197,18 +238,21 @@ async def expel(links: Links, ids: Collection[str]) -> None:
                         await client.request("$JS.API.SERVER.REMOVE", request, _ANSWER_S)
 
 
-async def _make(links: Links, change: Move | Resize, held: Collection[str]) -> bool:
-    """False if a machine that it needs is not well. The change may then still be under way."""
+async def _make(links: Links, change: Move | Resize, held: Collection[str]) -> set[str] | None:
+    """The machines that have gained a replica.
+
+    None if one that it needs is not well. The change may then still be under way.
+    """
     lane, alive = NatsLane(links, change.lane), {m for m, link in links.all.items() if link.linked}
     source = change.source if isinstance(change, Move) else ""
     stayers = alive.intersection(held) - {source}
     needed = stayers | {change.target} if isinstance(change, Move) else alive
 
-    async def copy() -> bool:
+    async def copy() -> set[str] | None:
         await lane.fence()  # an empty replica could not be told from one that does not answer
         whole = await whole_elsewhere(lane, source)
         if len(stayers) < majority(len(held)) or not stayers.issubset(whole):
-            return False
+            return None
         if isinstance(change, Move):
             _log.info("moving a replica", **change._asdict())
             await lane.move_to(change.result({change.lane: held}))
@@ -218,18 +262,22 @@ async def _make(links: Links, change: Move | Resize, held: Collection[str]) -> b
         while not (group := await group_of(links, change.lane)) or group.is_moving:
             await asyncio.sleep(_LOOK_S)
         after = {*_holders(links, group.members)}
-        for added in after.difference(held) & alive:
-            while not await is_whole(lane, added):
-                await asyncio.sleep(_LOOK_S)
-        return after != {*held}  # unless it was cancelled
+        return after.difference(held) if after != {*held} else None  # it may have been cancelled
 
     copying = asyncio.create_task(copy())
     try:
         while not copying.done() and all(links.all[name].linked for name in needed):
             await asyncio.wait([copying], timeout=_LOOK_S)
-        return copying.done() and copying.result()
+        return copying.result() if copying.done() else None
     finally:
         copying.cancel()
+
+
+async def _check(links: Links, name: str, added: Collection[str]) -> None:
+    """Return once each of these replicas has been read in full, or its server is away."""
+    for machine in added:
+        while links.all[machine].linked and not await is_whole(NatsLane(links, name), machine):
+            await asyncio.sleep(_LOOK_S)
 
 
 async def _holders_unled(links: Links, lane: str) -> list[str]:
@@ -253,5 +301,9 @@ def _holders(links: Links, members: Collection[str]) -> list[str]:
     ]
 
 
+def _log_of(lane: str) -> str:
+    return lane.partition("_")[0]
+
+
 def _kind(lane: str) -> str:
-    return lane.partition("_")[0].partition("-")[0]
+    return _log_of(lane).partition("-")[0]
