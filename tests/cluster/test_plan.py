@@ -15,7 +15,7 @@ from skywatch.cluster.planning.changes import (
     with_scrape_digest,
     with_shards,
 )
-from skywatch.cluster.planning.folders import spread_folders
+from skywatch.cluster.planning.folders import local_machines, spread_folders
 from skywatch.cluster.planning.plan import plan, plan_successor
 
 
@@ -173,3 +173,8 @@ def test_every_machine_has_as_many_feed_addresses_as_machines_are_exchanged(rece
 def test_a_restored_cluster_takes_the_same_scrape_token():
     layout = with_scrape_digest(plan(machines(3), 10), b"digest")
     assert plan_successor(layout, machines(3)).scrape_digest == layout.scrape_digest != ""
+
+
+def test_48_machines_on_one_host_have_ports_for_the_largest_network():
+    layout = plan(local_machines(48, 3), 600_000)
+    assert len({*addresses(layout)}) == len(addresses(layout)) > 300

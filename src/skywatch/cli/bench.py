@@ -47,7 +47,7 @@ _ATTACKED_A_MINUTE = 0.01  # of the aircraft, so that a short run times enough a
     "--fault-after", type=click.IntRange(0), default=20, help="Seconds from the end of quiet_s."
 )
 @click.option(
-    "--machines", type=click.IntRange(3, 15), help="Of the new cluster, as for `skywatch up`."
+    "--machines", type=click.IntRange(3), help="Of the new cluster, as for `skywatch up`."
 )
 @click.option(
     "--near",

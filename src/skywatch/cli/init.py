@@ -34,7 +34,7 @@ def command(
     shards: int | None,
     retention_days: int | None,
 ) -> None:
-    """Write the configuration and credentials of a cluster of three or more machines.
+    """Write the configuration and credentials of a cluster of one machine, or of three or more.
 
     HOST is the name or address by which the others reach a machine. It uses up to 100 ports from
     PORT on (7400 by default). In three or more data centres, the cluster survives losing any one.

@@ -14,6 +14,7 @@ from skywatch.cluster.planning.certificates import backdate
 from skywatch.cluster.planning.folders import first_registry
 from skywatch.cluster.supervision.credentials import finish_exchange
 from skywatch.cluster.supervision.host import claim, run_host
+from skywatch.cluster.supervision.lodgers import lodgers_running
 
 
 @click.command()
@@ -55,4 +56,5 @@ def command(
             chosen.save()
         finish_exchange(config.tls)
         backdate(config.tls)
-        run_host(chosen, functools.partial(first_registry, chosen), restart=restart)
+        with lodgers_running(chosen):
+            run_host(chosen, functools.partial(first_registry, chosen), restart=restart)

@@ -25,6 +25,7 @@ CONFIG_FILE: Final = "cluster.json"
 AUTHORITY_KEY: Final = "ca-key.pem"
 """It belongs with the administrator. Earlier releases put it in each machine's `tls` folder."""
 LOCK_FILE: Final = "run/lock"  # held by whatever runs the folder's nodes
+LODGERS: Final = "lodgers"  # in a machine's folder, the folder of theirs
 LOOPBACK: Final = "127.0.0.1"
 _TICKS_S: Final = ((16, 0.2), (200, 0.4), (math.inf, 0.6))
 
@@ -51,6 +52,12 @@ class Machine(msgspec.Struct, frozen=True, omit_defaults=True):
     host: str  # the name or address that others connect to
     port: int  # its supervisor's, and the first of the block that its nodes use
     datacenter: str | None = None  # all of a cluster's machines have one, or none has
+    lodges_with: str | None = None
+    """If it is no machine of its own, but a second or third storage server on this one.
+
+    JetStream cannot grow from one server to several. So a cluster that starts on one machine has
+    two such lodgers, and each leaves when a real machine is added.
+    """
 
     @property
     def place(self) -> str:
@@ -154,6 +161,10 @@ class Layout(msgspec.Struct, frozen=True):
     def servers(self) -> list[str]:
         """The machines that store. The others only compute."""
         return [node.machine for node in self.with_role(Role.STORAGE)]
+
+    @property
+    def lodgers(self) -> list[Machine]:
+        return [machine for machine in self.machines if machine.lodges_with]
 
     @property
     def survives(self) -> int:

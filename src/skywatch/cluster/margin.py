@@ -17,6 +17,8 @@ def margin(layout: Layout, nodes: Sequence[NodeStatus], lanes: Iterable[Quorum])
     quorums = {*lanes, *_of_jobs(layout, nodes)}
     needed = {machine for quorum in quorums if quorum.slack <= 0 for machine in quorum.machines}
     may_fail = max(min(quorum.slack for quorum in quorums), -1)
+    if hosts := {lodger.lodges_with for lodger in layout.lodgers if lodger.lodges_with}:
+        may_fail, needed = min(may_fail, 0), needed | hosts
     return Margin(may_fail, [name for name in layout.places if name not in needed])
 
 

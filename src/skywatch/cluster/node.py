@@ -2,7 +2,8 @@
 
 `run` lasts as long as the node. It is cancelled on SIGTERM; if it raises, the process exits and is
 started again. A role's module may also have `def warm() -> None`, which calls its compiled code
-once, so that one process fills Numba's cache before any node starts.
+once, so that one process fills Numba's cache before any node starts. With `open_registry(store,
+config, spec)` it opens the registry itself, as one that must start without storage does.
 """
 
 from collections.abc import Callable

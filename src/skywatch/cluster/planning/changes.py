@@ -21,9 +21,14 @@ FEW_SERVERS_EDITION: Final = 3
 
 
 def outgoing(layout: Layout) -> list[str]:
-    """The machines that are to hold nothing: leavers, and any that is left with only copies."""
+    """The machines that are to hold nothing: leavers, and any that is left with only copies.
+
+    Lodgers stay for as long as they make up the number.
+    """
     working = {node.machine for node in layout.nodes if not layout.must_stay(node)}
-    return [name for name in layout.places if name in layout.leavers or name not in working]
+    working.difference_update(layout.leavers)
+    working.update(each.name for each in layout.lodgers[: max(FEWEST_MACHINES - len(working), 0)])
+    return [name for name in layout.places if name not in working]
 
 
 def staying(layout: Layout) -> list[Machine]:
@@ -127,6 +132,8 @@ def with_replacement(layout: Layout, machine: Machine, dead: Collection[str] = (
     A lost one stays so until the new one runs, since its heirs are at work meanwhile.
     """
     old = layout.machine(machine.name)
+    if old.lodges_with or any(each.lodges_with == old.name for each in layout.lodgers):
+        raise InputError(f"{old.lodges_with or old.name} holds most replicas: restore a backup")
     machine = replace(machine, datacenter=machine.datacenter or old.datacenter)
     shift = machine.port - old.port
 
@@ -149,6 +156,11 @@ def with_datacenters(
     layout: Layout, datacenters: Mapping[str, str], dead: Collection[str] = ()
 ) -> Layout:
     """Say where these machines are, by name. The others stay where they were said to be."""
+    hosts = {each.name: each.lodges_with or "" for each in layout.lodgers}
+    datacenters = {
+        **datacenters,
+        **{n: datacenters[h] for n, h in hosts.items() if h in datacenters},
+    }
     moved = {name: replace(layout.machine(name), datacenter=it) for name, it in datacenters.items()}
     machines = [moved.get(machine.name, machine) for machine in layout.machines]
     lost = {
@@ -167,7 +179,7 @@ def with_shards(layout: Layout, shards: int) -> Layout:
     """Begin a new generation of shards, spread over all the machines."""
     others = [node for node in layout.nodes if node.role is not Role.SCORER]
     placer = _placer(layout, others, outgoing(layout))
-    placer.add_scorers(within_limit(shards, len(staying(layout))))
+    placer.add_scorers(within_limit(shards, len({*staying(layout)} - {*layout.lodgers})))
     for shard in range(shards):
         placer.fill_group(Role.SCORER, shard, layout.survives + 1)
     return _next(layout, shard_counts=[*layout.shard_counts, shards], nodes=placer.nodes)
@@ -175,11 +187,16 @@ def with_shards(layout: Layout, shards: int) -> Layout:
 
 def with_leaver(layout: Layout, name: str, dead: Collection[str] = ()) -> Layout:
     """Begin a removal. The machine's ingest nodes drain, so other machines open their doors."""
-    if layout.machine(name) in staying(layout) and len(staying(layout)) <= FEWEST_MACHINES:
-        raise InputError(f"a cluster needs at least {FEWEST_MACHINES} machines: add one first")
+    machine = layout.machine(name)
     if name in layout.leavers:
         return layout
-    layout = replace(layout, leaving=[*layout.leavers, name])
+    was_staying, layout = (
+        machine in staying(layout),
+        replace(layout, leaving=[*layout.leavers, name]),
+    )
+    is_lodging = machine.lodges_with or any(each.lodges_with == name for each in layout.lodgers)
+    if is_lodging or (was_staying and len(staying(layout)) < FEWEST_MACHINES):
+        raise InputError(f"a cluster needs at least {FEWEST_MACHINES} machines: add one first")
     placer = _placer(layout, layout.nodes, outgoing(layout))
     placer.add_archivers()
     return with_doors(replace(layout, nodes=placer.nodes), dead)

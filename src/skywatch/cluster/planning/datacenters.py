@@ -8,6 +8,12 @@ from skywatch.cluster.planning.storing import MOST_SERVERS, choose_servers
 
 
 def not_survived(layout: Layout) -> list[str]:
+    if layout.lodgers:
+        host = layout.lodgers[0].lodges_with
+        return [
+            f"{host} holds most replicas, so verdicts stop if it does, and only a backup outlasts "
+            "its disk. With three machines any one may fail: see `skywatch machines add`"
+        ]
     storing = (machine for machine in layout.machines if machine.name in layout.servers)
     sizes = Counter(machine.datacenter for machine in storing if machine.datacenter)
     if 0 < len(sizes) < FEWEST_PLACES:

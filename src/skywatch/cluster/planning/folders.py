@@ -17,6 +17,7 @@ from skywatch.cluster.config import (
     AUTHORITY_KEY,
     CONFIG_FILE,
     LOCK_FILE,
+    LODGERS,
     LOOPBACK,
     SEED_MODEL,
     Config,
@@ -27,7 +28,7 @@ from skywatch.cluster.config import (
 )
 from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.plan import plan
-from skywatch.cluster.planning.ports import free_block
+from skywatch.cluster.planning.ports import free_block, span_of
 from skywatch.cluster.planning.storing import FEWEST_MACHINES
 from skywatch.cluster.registry import FORMAT, Change, Registry
 
@@ -56,7 +57,7 @@ def local_folder(
 
 
 def local_machines(count: int | None = None, datacenters: int | None = None) -> list[Machine]:
-    count, port = count or max(datacenters or 0, FEWEST_MACHINES), free_block()
+    port = free_block(span_of(count := count or max(datacenters or 0, FEWEST_MACHINES)))
     if datacenters and datacenters > count:
         raise InputError(f"{count} machines cannot be in {datacenters} data centres")
     return [
@@ -74,14 +75,19 @@ def spread_folders(parent: Path, layout: Layout, seed: Change | None) -> Sequenc
     _require_no_key(parent)
     password, authority = new_password(), Authority.create(layout.cluster_id)
     authority.save_key(parent / AUTHORITY_KEY)
-    keys = {m.name: [authority.enrol(m, tls_in(parent / m.name))] for m in layout.machines}
+    keys = {m.name: [authority.enrol(m, tls_in(_folder_of(m, parent)))] for m in layout.machines}
     layout, configs = replace(layout, keys=keys), []
     for machine in layout.machines:
-        folder = parent / machine.name
-        if seed:
+        folder = _folder_of(machine, parent)
+        if seed and not machine.lodges_with:
             write_private(folder / _SEED_FILE, pack(FORMAT, replace(seed, layout=layout)))
         configs.append(machine_folder(folder, layout, machine, password))
-    return configs
+    return [config for config in configs if not config.own_machine.lodges_with]
+
+
+def _folder_of(machine: Machine, parent: Path) -> Path:
+    within = parent / machine.lodges_with / LODGERS if machine.lodges_with else parent
+    return within / machine.name
 
 
 @contextlib.contextmanager

@@ -9,7 +9,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from skywatch.cluster.config import Machine, NodeSpec, Port, Role, in_turn
-from skywatch.cluster.planning.ports import unused_ports
+from skywatch.cluster.planning.ports import span_of, unused_ports
 
 _PORTS: Final[dict[Role, tuple[Port, ...]]] = {
     Role.STORAGE: ("client", "route"),
@@ -27,11 +27,12 @@ class Placer:
         barred: Container[str] = (),
         reserved: Sequence[NodeSpec] = (),
     ) -> None:
-        """No node goes to a `barred` machine, or takes the name or a port of a `reserved` node."""
+        """Work goes to no lodger or `barred` machine. Names and ports may be `reserved`."""
         self.nodes, self._reserved = list(nodes), reserved
-        self._places = {machine.name: machine.place for machine in machines}
-        self._hosts = {machine.name: machine.host for machine in machines}
-        self._machines = {m.name: m for m in in_turn(m for m in machines if m.name not in barred)}
+        self._sharing = Counter((machine.host, machine.port) for machine in machines)
+        self._all = {machine.name: machine for machine in machines}
+        working = (m for m in machines if m.name not in barred and not m.lodges_with)
+        self._machines = {machine.name: machine for machine in in_turn(working)}
 
     def add_next(self, role: Role, machine: str, listens: bool = True) -> None:
         index = 1 + max((node.index for node in self._known if node.role is role), default=-1)
@@ -51,11 +52,11 @@ class Placer:
         names = list(self._machines)
         for shard in range(shards):
             rounds, first = divmod(shard, len(names))
-            step = shards if 2 * shards <= len(names) else 1 + rounds % (len(names) - 1)
+            step = shards if 2 * shards <= len(names) else 1 + rounds % max(len(names) - 1, 1)
             onward = (names[(first + step + more) % len(names)] for more in range(len(names)))
             writer = names[first]
             standby = min(onward, key=lambda name: self._place(name) == self._place(writer))
-            for letter, machine in (("a", writer), ("b", standby)):
+            for letter, machine in zip("ab", dict.fromkeys([writer, standby]), strict=False):
                 self._add(f"{Role.SCORER}-{shard}{letter}", Role.SCORER, shard, machine)
 
     def fill_group(self, role: Role, index: int, size: int) -> None:
@@ -119,9 +120,9 @@ class Placer:
 
     def _add(self, name: str, role: Role, index: int, machine: str, listens: bool = True) -> None:
         wanted = _PORTS.get(role, ()) if listens else ()
-        own = self._machines[machine]
-        neighbours = [node for node in self._known if self._hosts[node.machine] == own.host]
-        ports = unused_ports(own, neighbours, wanted)
+        own = self._all[machine]
+        neighbours = [node for node in self._known if self._all[node.machine].host == own.host]
+        ports = unused_ports(own, neighbours, wanted, span_of(self._sharing[own.host, own.port]))
         self.nodes.append(NodeSpec(name, role, index, machine, ports))
 
     def _group(self, role: Role, index: int) -> list[NodeSpec]:
@@ -142,7 +143,7 @@ class Placer:
         return [*self.nodes, *self._reserved]
 
     def _place(self, machine: str) -> str:
-        return self._places[machine]
+        return self._all[machine].place
 
     def _load(self, role: Role, machine: str) -> tuple[int, int]:
         roles = [node.role for node in self.nodes if node.machine == machine]

@@ -13,7 +13,7 @@ from skywatch.base.errors import InputError
 from skywatch.base.spreading import majority
 from skywatch.cluster.config import Layout, Machine, Role, in_turn
 from skywatch.cluster.planning.placer import Placer
-from skywatch.cluster.planning.ports import BLOCK
+from skywatch.cluster.planning.ports import BLOCK, LODGERS_PORTS
 from skywatch.cluster.planning.storing import FEWEST_MACHINES, choose_servers, replicas_on
 
 RECEIVERS_PER_FIRST_NODE: Final = 1400
@@ -35,7 +35,7 @@ RECEIVERS_PER_REGION: Final = 16_000
 def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None) -> Layout:
     """Lay out a new cluster. Every job has a node left after as many failures as storage."""
     count = len(machines)
-    ingests = max(needed := _needed(receivers, count), 2)
+    ingests = max(needed := _needed(receivers, count), min(count, 2))
     shards = shards or min(needed, USUAL_SHARDS_PER_MACHINE * count)
     return _lay_out(machines, ingests, ingests, [within_limit(shards, count)], receivers)
 
@@ -56,9 +56,15 @@ def _lay_out(
     receivers: int,
 ) -> Layout:
     count = len(machines)
-    if count < FEWEST_MACHINES:
-        raise InputError(f"a cluster needs at least {FEWEST_MACHINES} machines, not {count}")
-    placer, forwards, backwards = Placer(machines, []), in_turn(machines), in_turn(machines[::-1])
+    if 1 < count < FEWEST_MACHINES:
+        raise InputError(
+            f"{count} machines would survive no more than one does: give one, or at least "
+            f"{FEWEST_MACHINES}"
+        )
+    forwards, backwards = in_turn(machines), in_turn(machines[::-1])
+    if count == 1:
+        machines = [*machines, *_lodgers_of(machines[0])]
+    placer = Placer(machines, [])
     replicas = replicas_on(len(servers := choose_servers(machines)))
     for machine in machines:
         placer.add_next(Role.KEEPER, machine.name)
@@ -83,6 +89,13 @@ def _lay_out(
     )
 
 
+def _lodgers_of(host: Machine) -> list[Machine]:
+    return [
+        replace(host, name=f"{host.name}-copy{number}", port=host.port + at, lodges_with=host.name)
+        for number, at in enumerate(LODGERS_PORTS, 2)
+    ]
+
+
 def fill_groups(placer: Placer, shards: int, replicas: int, receivers: int = 0) -> None:
     """Give each duty as many nodes as it takes to have one left whenever storage has a majority.
 
@@ -103,7 +116,8 @@ def check_machines(machines: Sequence[Machine]) -> None:
         for other in machines[:index]:
             if one.name == other.name:
                 raise InputError(f"two machines are named {one.name}")
-            if one.host == other.host and abs(one.port - other.port) < BLOCK:
+            is_lodger = one.lodges_with or other.lodges_with
+            if one.host == other.host and abs(one.port - other.port) < BLOCK and not is_lodger:
                 raise InputError(
                     f"{other.name} and {one.name} share a host, so their ports must be "
                     f"at least {BLOCK} apart"

@@ -1,5 +1,6 @@
 """Each machine uses a block of consecutive ports, of which its supervisor holds the first."""
 
+import math
 import random
 import socket
 from collections.abc import Sequence
@@ -10,24 +11,32 @@ from skywatch.base.errors import SkywatchError
 from skywatch.cluster.config import LOOPBACK, Machine, NodeSpec, Port
 
 BLOCK: Final = 100
+LODGERS_PORTS: Final = (90, 93)
+"""Places in a machine's block. Each needs three."""
+_MACHINES_A_BLOCK: Final = 8
 _LOWEST: Final = 10_000
 _USUAL: Final[dict[Port, int]] = {"client": 1, "route": 2, "feed": 3, "relay": 4, "api": 5}
 """Places in a block. They are alike on every machine, so that one name can stand for several."""
 
 
-def free_block() -> int:
+def span_of(machines: int) -> int:
+    """How many ports so many machines may use, if they share their first, as those of `up` do."""
+    return BLOCK * math.ceil(machines / _MACHINES_A_BLOCK)
+
+
+def free_block(span: int = BLOCK) -> int:
     """A block that is unused on loopback, and that outgoing connections will never borrow from.
 
     A port in the kernel's ephemeral range could be taken while its node is down.
     """
     low, high = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
-    firsts = list(range(_LOWEST, 65_536 - BLOCK, BLOCK))
+    firsts = list(range(_LOWEST, 65_536 - span, BLOCK))
     random.shuffle(firsts)  # so that clusters that start together pick different blocks
-    firsts.sort(key=lambda first: first + BLOCK > low and first <= high)
+    firsts.sort(key=lambda first: first + span > low and first <= high)
     for first in firsts:
-        if all(is_free(LOOPBACK, port) for port in range(first, first + BLOCK)):
+        if all(is_free(LOOPBACK, port) for port in range(first, first + span)):
             return first
-    raise SkywatchError(f"found no {BLOCK} consecutive free ports on {LOOPBACK}")
+    raise SkywatchError(f"found no {span} consecutive free ports on {LOOPBACK}")
 
 
 def listener(host: str, port: int, backlog: int | None = None) -> socket.socket:
@@ -46,13 +55,13 @@ def is_free(host: str, port: int) -> bool:
 
 
 def unused_ports(
-    machine: Machine, nodes: Sequence[NodeSpec], kinds: Sequence[Port]
+    machine: Machine, nodes: Sequence[NodeSpec], kinds: Sequence[Port], span: int = BLOCK
 ) -> dict[Port, int]:
     """The usual ports, or the lowest others of the block if a neighbour among `nodes` has them."""
     taken = {port for node in nodes for port in node.ports.values()}
     if taken.isdisjoint((usual := {kind: machine.port + _USUAL[kind] for kind in kinds}).values()):
         return usual
-    others = range(machine.port + len(_USUAL) + 1, machine.port + BLOCK)
+    others = range(machine.port + len(_USUAL) + 1, machine.port + span)
     if len(free := [port for port in others if port not in taken]) < len(kinds):
-        raise SkywatchError(f"machine {machine.name} has used all {BLOCK} of its ports")
+        raise SkywatchError(f"machine {machine.name} has used all {span} of its ports")
     return dict(zip(kinds, free, strict=False))

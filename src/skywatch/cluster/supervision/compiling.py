@@ -13,6 +13,7 @@ from pathlib import Path
 import structlog
 
 from skywatch.base.private import write_private
+from skywatch.cluster.config import LODGERS
 from skywatch.cluster.roles import COMPILE_JOBS
 from skywatch.cluster.supervision.processes import run_module
 
@@ -26,7 +27,8 @@ async def compile_roles(folder: Path) -> None:
     Should the cache have gone since, the nodes compile for themselves.
     """
     marker, stamp = folder / "run" / "compiled", _stamp()
-    if marker.exists() and marker.read_bytes() == stamp:
+    is_lodger = folder.parent.name == LODGERS  # which runs no compiled code
+    if is_lodger or (marker.exists() and marker.read_bytes() == stamp):
         return
     _log.info("compiling", note="a new release takes about a minute, once")
     await asyncio.to_thread(compileall.compile_dir, _PACKAGE, quiet=2)

@@ -161,6 +161,11 @@ class Survey:
             return [STARTING]
         if self.registry.layout and self.registry.layout.version > self.supervisor.layout_version:
             return ["moving to a new layout"]
+        if (
+            self.supervisor.config.machine in self.supervisor.config.layout.lost
+            and self.disk.is_full
+        ):
+            return ["its disk is full"]  # and it may have no keeper to say so
         return ["resting, since it was unfit"] if self._is_resting(self.registry) else []
 
     def _is_resting(self, registry: Registry) -> bool:

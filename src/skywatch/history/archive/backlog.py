@@ -148,6 +148,8 @@ class Backlog:
 
     def _is_safe(self, number: int) -> bool:
         """Whether it would outlast any failure that the logs would."""
+        if len(self.archivers()) == 1 and self._node.newest_layout.lodgers:  # its disk has them too
+            return bool(self.holders(number))
         if self.holders(number) < ENOUGH_TO_TRIM:
             return False
         names = {report.archiver for report in self._reports() if number in report.held}
