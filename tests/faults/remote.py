@@ -1,6 +1,6 @@
 """Data centres on machines of their own: `python -m tests.faults.remote --help`.
 
-Whoever runs this cuts the power and the links. docs/guarantees.md gives the steps.
+Whoever runs this cuts the power and the links. README.md gives the steps.
 """
 
 import asyncio
