@@ -117,3 +117,18 @@ Not tried: owing no look for copies that nothing dates, or where a dozen prompt 
 
 Tests: tests/core/engine/test_late.py, test_looks_owed.py, test_look_parties.py and test_bad_fixes_in_backlogs.py;
 tests/live/scoring/test_second_looks.py, under simulated faults; and tests/cluster/test_second_look.py, on real processes.
+
+## The rules, and what they cost
+
+| step | rule |
+| --- | --- |
+| An aircraft is owed a look | Two of its hearers were over 2.5 s late at once, and for over 1.25 s of that it had no verdict that was `suspect`, or `clean` to 2 km. |
+| The look begins | 4 s after its last late copy, or 30 s after its first. It waits up to 10 s for other aircraft, so that one look serves a whole stall. |
+| It covers | Up to 150 s, and the 30 s before, from which it learns clocks. It reads the aircraft that are owed it, and 24 others for each of their ten best hearers. |
+| It runs | In the active learner's process, at low priority, and [gives way](architecture.md#giving-way) to late scorers. `score` takes its own. |
+| It ends | The shard commits what was found. Until then the look stays owed, so after a failure it is taken again. |
+
+A look also leaves out a copy that no live verdict on its bytes is as recent as, since a connection that was behind from its first frame dates copies too late. `score` reaches back at most 20 million receptions.
+Looks are taken one at a time, beside one of a span that is over half an hour old. After an outage of 60 s at a third of peak, with live traffic put first, two took 30 and 43 s, and the main one began 68 s after the repair.
+
+The manual's figures were taken at f5afc9b5, on a busy machine. Stalls made `score` take 2.7 to 4 times the processor time. Under the stalls of seeds 1006 to 1008, as of 1f0bea3b, the last two rows alerted only 370 and 262.
