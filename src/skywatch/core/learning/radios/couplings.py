@@ -38,7 +38,7 @@ _LASTS_S: Final = 60.0  # after a pair's last message
 _AGREED_S: Final = 0.004
 _REMEMBERED_S: Final = 600.0
 _TAKES_OVER_S: Final = 0.7
-_AHEAD_S, _FADE = 0.5, 0.95
+_FADE_S: Final = 0.02
 _STEP_S: Final = 0.9  # the floor of a feed whose frames come out of order can rise by less
 
 _ANCHOR: Final = np.dtype(
@@ -94,8 +94,9 @@ COUNTER: Final = np.dtype(
         ("compared_at", "f8"),  # when its last copy came whose time another zero gave too
         ("misses", "i4"),  # such copies in a row that agreed with no other
         ("lowest_by", "u4"),
-        ("preceded", "f4"),  # a fading count of its messages that came before its zero's time
-        ("preceded_by", "u4"),  # the last one's aircraft
+        ("uncounted_by", "u4"),  # the aircraft of the last message that came first with no counter
+        ("uncounted", "f8"),  # the bound that this arrival would give
+        ("preceded", "f8"),  # the later of that and the one before, which was another aircraft's
     ],
     align=True,
 )
@@ -103,7 +104,7 @@ COUNTER: Final = np.dtype(
 
 def new_counters(radios: Array) -> Array:
     counters = np.zeros(len(radios), COUNTER)
-    counters["bound"] = counters["lowest"] = np.inf
+    counters[["bound", "lowest", "uncounted", "preceded"]] = np.inf
     counters["upset_at"] = radios["zero_since"]
     return counters
 
@@ -141,8 +142,8 @@ def has_zero(radio: Record, counter: Record) -> bool:
 
 @inner
 def upset(counter: Record, seen: float) -> None:
-    counter.upset_at, counter.proven.held, counter.misses, counter.preceded = seen, False, 0, 0.0
-    counter.bound = counter.lowest = math.inf
+    counter.upset_at, counter.proven.held, counter.misses = seen, False, 0
+    counter.bound = counter.lowest = counter.uncounted = counter.preceded = math.inf
 
 
 @kernel
@@ -205,12 +206,11 @@ def _time(
     message.hearers |= bit
     sent, loose = copy.server_time - copy.lag_s, message.loose
     counter = counters[copy.receiver]
-    zeroed = has_zero(radio, counter)
-    counter.preceded *= _FADE
-    if zeroed and radio.zero + reading_s > message.uncounted + _AHEAD_S:
-        counter.preceded += aircraft != counter.preceded_by
-        counter.preceded_by = aircraft
-    zeroed &= not radio.doubted_until
+    zeroed = has_zero(radio, counter) and not radio.doubted_until
+    counter.preceded, bound = counter.preceded + _FADE_S, message.uncounted - reading_s
+    if bound < math.inf and aircraft != counter.uncounted_by:
+        counter.preceded = max(bound, counter.uncounted)
+        counter.uncounted, counter.uncounted_by = bound, aircraft
     sure = zeroed and (coupled or radio.queued) and radio.zero + reading_s < copy.server_time
     if sure:
         sent = radio.zero + reading_s

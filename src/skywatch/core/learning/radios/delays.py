@@ -116,7 +116,7 @@ def _correct(delays: Array, known: Array, radios: Array, zeroed: Array, late_s: 
 def leave_to_zeros(radios: Array, proven: Array) -> None:
     """A queued feed's zero takes in its delay, on any path. But its counter may step unseen.
 
-    So its path is that of the last copy that was `proven` by a tie.
+    So its path is that of the last copy that was `proven` by a coupling.
     """
     rows = np.flatnonzero(radios["queued"])
     radios["delay_s"][rows], radios["delay_spread_s"][rows] = 0.0, _QUEUED_SPREAD_S

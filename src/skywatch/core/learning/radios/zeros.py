@@ -40,7 +40,7 @@ _FEWEST_BOUNDS, _ONE_MORE_IN = 3, 32  # so that a few forgers cannot make a larg
 _STANDS_S, _DOUBTED_S = 120.0, 3600.0
 _KEPT_S, _STEP_S = 300, 64
 _QUEUE_S, _QUEUE_HELD_S = 1.0, 10.0
-_WIDE, _YOUNG_ROUNDS = 16, 10
+_WIDE, _YOUNG_ROUNDS, _AHEAD_S = 16, 10, 0.5
 
 _ZERO: Final = np.dtype(
     [
@@ -268,9 +268,10 @@ def _date(
     doubted_until = np.sort(
         np.array([radios[row].doubted_until * (zeros[row].zero != 0.0) for row in group])
     )[len(group) // 2]
+    late = [level + zeros[row].offset > counters[row].preceded + _AHEAD_S for row in group]
     if 2 * stood > len(group):
         level, doubted_until = arrived, now + _DOUBTED_S
-    elif sum([counters[row].preceded > 2.0 for row in group]) >= _enough(len(group)):
+    elif sum(late) >= _enough(len(group)):
         doubted_until = max(doubted_until, now + _QUEUE_HELD_S)
     for row in group:
         zero, counter = zeros[row], counters[row]
