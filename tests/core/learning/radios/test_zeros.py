@@ -215,3 +215,11 @@ def test_a_few_feeds_that_may_share_a_delay_stay_young_until_they_have_joined_th
     assert np.flatnonzero(crowd.radios["young"]).tolist() == [0, 1]
     assert crowd.hears(5, late_s).has(ZEROS) and crowd.radios["young"][:2].all()
     assert not crowd.hears(10, late_s).radios["young"].any()
+
+
+def test_a_first_level_is_doubted_at_once_if_a_feed_with_no_counter_was_ahead_of_it():
+    crowd, counted = Crowd(), np.arange(FEEDS) > 0
+    for _ in range(4):
+        radios = crowd.hears(1, 1.0 * counted, clocked=counted).radios
+        assert np.all(radios["doubted_until"][radios["zero"] != 0] > 0)
+    assert radios["zero"][counted].all()

@@ -88,7 +88,7 @@ def date(message: Message, arrival: Arrival, flags: int, footing: int, queued: b
 
     A long lag may be a clock that jumped back, so it counts against a copy. But it counts for one
     whose zero is borne out, or whose feed is known to be `queued`, since others may have lost
-    theirs. A time that is after the message had arrived is of a slow copy.
+    theirs. A prompt counter outranks any estimate. A time after its first arrival is a slow copy's.
     """
     sent, spread_s, lag_s = arrival.sent, arrival.spread_s, arrival.reception.lag_s
     if SAME_S < sent - message.first_seen < UNKNOWN_AGE_S:
@@ -98,7 +98,7 @@ def date(message: Message, arrival: Arrival, flags: int, footing: int, queued: b
         rank += _SECOND_HAND_S
     elif footing == Footing.ZEROED.value and abs(sent - message.since) < SAME_S:
         believed = message.unbroken or message.counters > 1 or queued
-        rank -= _ZEROED_S * (believed and lag_s > LONGEST_BATCH_S)
+        rank -= _ZEROED_S * (message.prompt_counters > 0 or (believed and lag_s > LONGEST_BATCH_S))
     if footing == Footing.BEHIND.value:
         rank += _GUESSED_S
     if spread_s >= UNKNOWN_AGE_S:

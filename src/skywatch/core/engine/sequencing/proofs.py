@@ -70,6 +70,8 @@ def take_in_again(message: Message, copies: Rows[Copy], feeds: Rows[Feed]) -> No
         if copy.flags & CLOCKED and copy.receiver < len(feeds):
             sent = copy_sent_at(copy, feeds)[0]
             take_in(message, copy, feeds[copy.receiver], sent, copy.lag_s <= LONGEST_BATCH_S)
+            if is_proven(message):
+                message.claim.time = min(message.since, message.first_seen)
 
 
 @inner
