@@ -37,7 +37,7 @@ We looked again, this time at what running processes know and disks do not:
 | The supervisor notes the size, inode and change time of every file as the server exits, and the gate opens if they are still the same. | The note comes too late. A process that killed a child and then cut its file short beat the parent's first look in 184 of 200 trials, and the short Raft log would then have voted. It also covers neither a reboot nor a restart of the service, which are the common cases. |
 | The running survivor has been in every majority since the third went, so it holds everything. | True, but the third may be only frozen or cut off. It comes back without passing a gate, and it and an old disk are a majority. Shutting it out is a change of membership, with two servers left to make it. |
 
-So the wait stays. With four machines or more, `machines remove` ends it for good.
+So the wait stayed, until [a proof was kept while the server still lives](carrying-the-proof.md). It is now only for a loss of power, or another disk.
 
 The gate answers its peers on the server's own client port, and then execs the server. So it needs
 no extra port or process, and a signal to the listed pid always hits the real thing.

@@ -1,18 +1,18 @@
-# With one storage node down, another that restarts waits for an administrator
+# With one storage node down, another that has lost power or has another disk waits
 
-**Open.** Found by a review of the gate.
+**Limit.** Found by a review of the gate. It once held for every restart. A crash, an orderly restart and a full disk now [carry a proof](../carrying-the-proof.md), and
+five replicas let any disk in with one other down. What is left is a start with no proof, on three replicas or with two others down.
 
-**How it showed.** There is no majority, and so no verdict, until the first returns or somebody gives
-`--trust-disk`.
+**How it shows.** There is no majority, and so no verdict, until the first returns or somebody gives `--trust-disk`.
 
-**Cause.** A crashed disk and an old copy of one can be the same, bit for bit.
+**Cause.** After a loss of power, a disk and an old copy of it can be the same, bit for bit, and no memory is left to tell them apart.
 
-**A limit, and not cured.** Letting it in could vote saved alerts away, so the wait is the safe answer. [Two kinds of further
+**Why it is a limit.** Letting it in could vote saved alerts away, so the wait is the safe answer. [Two kinds of further
 evidence](../old-and-damaged-disks.md) were tried and failed. No rule that asks only the two that are there can tell these apart:
 
 | | what happened after C fell silent for A, and A and B committed entry 10 |
 | --- | --- |
-| harmless | B crashed, and started again. |
+| harmless | B lost power, and started again. |
 | a loss | A was cut off as B came to reach C. B and C committed entry 11. C died, and B's machine came back on a copy that ends at 10. |
 
 In both, A's disk and memory and B's disk are the same. Keeping B's routes from C until B has caught up, which the gate [can now do](gate-votes-away-writes.md) for groups, does not help:
@@ -62,7 +62,6 @@ and both dead ones were then removed, 103 s after their death. That was one run,
 If the two dead are a lane's majority, no removal ends, since its last writes may be on their disks alone.
 
 **Tests.** `test_the_wait_for_a_dead_peer_saves_writes_that_the_other_two_cannot_know_of` builds both worlds. Their reports are equal, the gate waits and names the peer, and going on loses a write in one.
-`test_a_server_that_restarts_while_another_is_down_needs_no_administrator` in
-tests/storage/log/test_admission.py, and `test_every_server_gets_in_though_the_furthest_replica_may_not_stand` in test_admission_moving.py, are expected to fail.
+`test_every_server_gets_in_though_the_furthest_replica_may_not_stand` in tests/storage/log/test_admission_moving.py is expected to fail.
 `test_an_addition_that_the_furthest_member_lacks_is_not_waited_for` has the rule within a term, and its bound.
 test_withholding.py has the way out, and voting alone. `test_all_get_in_though_only_the_added_replica_knows_of_a_move` in test_moving.py has the real servers.

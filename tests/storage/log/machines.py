@@ -20,8 +20,8 @@ from skywatch.storage.log.server.admission import (
     CANDIDACY,
     Admission,
     Report,
+    has_its_logs,
     is_in_the_way,
-    unfilled,
 )
 from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import Position, Tail
@@ -205,7 +205,7 @@ class Machine:
                     lanes = await self.cluster.all_lanes(self.access, reports)
                     self.withheld = admission.rule(reports, lanes).keeps(self.withheld)
                 else:
-                    is_done = not unfilled(self.name, reports)
+                    is_done = has_its_logs(self.name, reports)
             await asyncio.sleep(STEP_S)
         await asyncio.sleep(2)
 

@@ -3,7 +3,7 @@
 import asyncio
 import sys
 from collections import Counter
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from enum import IntEnum
 from itertools import product
 
@@ -101,7 +101,10 @@ class Outcome(IntEnum):
 def simulate(scenario, seed, shape):
     async def main(patch):
         cluster = Cluster(seed, *shape, patch)
-        async with asyncio.TaskGroup() as tasks:
+        async with AsyncExitStack() as stack:
+            for machine in cluster.machines.values():
+                stack.callback(machine.kill, supervisor_too=True)
+            tasks = await stack.enter_async_context(asyncio.TaskGroup())
             working = tasks.create_task(cluster.work())
             for machine in cluster.machines.values():
                 machine.start()
@@ -139,7 +142,7 @@ async def writes_within(cluster, seconds):
     return min(cluster.written_at.values()) > began
 
 
-def pair(first, second):
+def pair(first, second, apart_s=None):
     """The first lasts, but a machine with another disk is back in a moment. The second passes."""
 
     async def scenario(cluster):
@@ -152,7 +155,7 @@ def pair(first, second):
                 await (asyncio.sleep(draw.uniform(0, 2)) if first in FORGETTING else done.wait())
 
         striking = asyncio.create_task(strike())
-        await asyncio.sleep(draw.choice([0, draw.uniform(0, 3), 6]))
+        await asyncio.sleep(apart_s or draw.choice([0, draw.uniform(0, 3), 6]))
         async with FAULTS[second](other):
             is_on_time = await writes_within(cluster, PAUSE_S + 2)
             await asyncio.sleep(draw.uniform(0, 3))

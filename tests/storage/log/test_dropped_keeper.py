@@ -9,7 +9,7 @@ from skywatch.storage.log.server.disk import Disk
 async def test_a_keeper_still_reaches_its_server_once_the_layout_drops_it(tmp_path, monkeypatch):
     store = Mock()
     store.links.access = Access((SimpleNamespace(machine="a", name="storage-a", port=1),), "")
-    own = keeper._Keeper(store, "a", Disk(tmp_path), AsyncMock())
+    own = keeper.Keeper(store, "a", Disk(tmp_path), AsyncMock())
     own._system, store.links.access = Mock(), Access((), "")
     monkeypatch.setattr(keeper, "ask_server", AsyncMock(return_value={"data": {"errors": "ill"}}))
     assert await own._ask_complaints() == "ill"

@@ -59,8 +59,9 @@ class Volume:
             os.close(folder)
 
     def power_on(self) -> None:
-        _run("umount", self._folder)
-        self._mount()
+        """From a copy, since another mount namespace may keep the dead file system in use."""
+        _run("cp", "--sparse=always", self._image, self._image.with_suffix(".snapshot"))
+        self.roll_back()
 
     def snapshot(self) -> None:
         """Of the blocks beneath the file system, which keeps every inode and time as it is."""

@@ -222,7 +222,12 @@ class Admission:
         return _Turns({}, {*behind})
 
 
-def unfilled(machine: str, reports: Reports) -> set[str]:
+def has_its_logs(machine: str, reports: Reports) -> bool:
+    """Returns whether enough servers have answered to show that none of its replicas is empty."""
+    return 2 * sum(map(bool, reports.values())) > len(reports) and not _unfilled(machine, reports)
+
+
+def _unfilled(machine: str, reports: Reports) -> set[str]:
     """Returns the groups that this server is in and belongs to, but has no log of yet."""
     own = reports[machine]
     named = {META} | {
@@ -242,7 +247,7 @@ def is_in_the_way(machine: str, reports: Reports) -> bool:
     answers = [*filter(None, reports.values())]
     return len(answers) == len(reports) and any(
         its.id in other.voters.get(group, ()) and not its.is_in(group)
-        for group in unfilled(machine, reports)
+        for group in _unfilled(machine, reports)
         for its, other in product(answers, answers)
     )
 

@@ -47,23 +47,15 @@ _log = structlog.get_logger()
 
 
 async def keep(store: Store, machine: str, data_dir: Path, give_way: GiveWay) -> None:
-    keeper = _Keeper(store, machine, Disk(data_dir), give_way)
-    store.links.is_prober = True
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(keeper.slowness.watch())
-        tasks.create_task(keeper.give_up_ledgers())
-        tasks.create_task(keeper.stay_connected())
-        tasks.create_task(keeper.chatter())
-        for work in (keeper.answer, keeper.take_reports, keeper.rejoin, keeper.scrub, keeper.cure):
-            tasks.create_task(work())
+    await Keeper(store, machine, Disk(data_dir), give_way).run()
 
 
-class _Keeper:
+class Keeper:
     def __init__(self, store: Store, machine: str, disk: Disk, give_way: GiveWay) -> None:
         self._store = store
         self._machine = machine
         self._address = store.links.access.server(machine)  # a later layout may drop it
-        self._disk = disk
+        self.disk = disk
         self._witness = Witness(store.links.access, machine, disk)
         self._give_way = give_way
         self.slowness = Slowness(store, machine, disk.folder, self._is_busy)
@@ -74,6 +66,27 @@ class _Keeper:
         self._awaited: str | None = None  # before the server may join its withheld groups
         self._complaints = ""  # from the server's own health check
         self._mute_looks = Counter[str]()  # in a row, by lane, at replicas that are current
+
+    async def run(self) -> None:
+        self._store.links.is_prober = True
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.slowness.watch())
+            for work in (self.give_up_ledgers, self.chatter, self.answer, self.take_reports):
+                tasks.create_task(work())
+            for work in (self.stay_connected, self.rejoin, self.scrub, self.cure):
+                tasks.create_task(work())
+
+    async def revive(self) -> None:
+        """Only what its server may need before there can be a majority."""
+        self._looking = True
+        await asyncio.gather(self.stay_connected(), self.rejoin(), self.cure())
+
+    def is_half_dead(self) -> bool:
+        """Returns whether its server does no work, though the machine reaches another."""
+        linked = {name for name, link in self._store.links.all.items() if link.linked}
+        is_dropped = self._machine not in self._store.links.all
+        is_working = self._machine in linked and not self._has_failed_a_write()
+        return bool(linked) and not (is_working or is_dropped)
 
     async def answer(self) -> None:
         async with self._store.bus.subscribe(f"{KEEPER_SUBJECT}.{self._machine}") as requests:
@@ -124,7 +137,7 @@ class _Keeper:
             if (server := self._server()) and server != joined:
                 with suppress(psutil.NoSuchProcess, FileNotFoundError):
                     access = self._store.links.access
-                    async for obstacle in rejoin(access, self._machine, self._disk.folder, server):
+                    async for obstacle in rejoin(access, self._machine, self.disk.folder, server):
                         self._awaited = obstacle
                     joined = server
                 self._awaited = None
@@ -147,15 +160,16 @@ class _Keeper:
         while True:
             await asyncio.sleep(_LOOK_S * random.uniform(1, 3))  # so that keepers seldom coincide
             if not (server := self._server()):
+                self._complaints = ""
                 continue
             # A server that is merely shutting down makes the same complaint, but only once.
             failed_before = self._has_failed_a_write()
             self._complaints = await self._ask_complaints()
-            if self._disk.is_full:
-                _log.error("the disk is full", folder=str(self._disk.folder))
+            if self.disk.is_full:
+                _log.error("the disk is full", folder=str(self.disk.folder))
             # On a full disk it then waits at the gate, where it tells the others what it holds.
             if (failed_before and self._has_failed_a_write()) or await self._can_mend():
-                damaged, stuck = self._disk.damaged(), self._stuck()
+                damaged, stuck = self.disk.damaged(), self._stuck()
                 _log.warning("restarting storage to mend it", damaged=damaged, stuck=stuck)
                 self._witness.restart(server)
                 while self._server() == server:
@@ -163,7 +177,7 @@ class _Keeper:
 
     async def _give_up_damaged(self) -> None:
         """No replica can be copied from a damaged leader, and its mending waits until all are."""
-        for name in self._disk.damaged():
+        for name in self.disk.damaged():
             group = await group_of(links := self._store.links, name)
             for heir in sorted(group.current) if group and group.leader == self._machine else []:
                 if await is_fit_to_lead(self._store.bus, heir, name):
@@ -180,14 +194,14 @@ class _Keeper:
 
     def _server(self) -> psutil.Process | None:
         with suppress(OSError, ValueError, psutil.Error):
-            process = psutil.Process(int((self._disk.folder / PID_FILE).read_text()))
-            if process.name() == SERVER_NAME and self._disk.folder.samefile(process.cwd()):
+            process = psutil.Process(int((self.disk.folder / PID_FILE).read_text()))
+            if process.name() == SERVER_NAME and self.disk.folder.samefile(process.cwd()):
                 return process
         return None
 
     def _problems(self) -> list[str]:
-        problems = [f"the replica of {lane} is damaged" for lane in self._disk.damaged()]
-        if self._disk.is_full:
+        problems = [f"the replica of {lane} is damaged" for lane in self.disk.damaged()]
+        if self.disk.is_full:
             problems.append("the disk is full")
         if self._has_failed_a_write():
             problems.append("a write has failed")
@@ -235,8 +249,8 @@ class _Keeper:
 
     async def _can_mend(self) -> bool:
         await self._give_up_damaged()
-        links, damaged = self._store.links, self._disk.damaged()
-        if self._looking or self._disk.is_full or not (damaged or self._stuck()):
+        links, damaged = self._store.links, self.disk.damaged()
+        if self._looking or self.disk.is_full or not (damaged or self._stuck()):
             return False
         if not all(link.linked for link in links.all.values()):
             return False
@@ -261,7 +275,7 @@ class _Keeper:
             nonlocal read_bytes
             read_bytes += size
             await self._give_way()
-            if read_bytes > _URGENT_BYTES and not self._disk.damaged():  # mending waits for it
+            if read_bytes > _URGENT_BYTES and not self.disk.damaged():  # mending waits for it
                 if self._checked != server:
                     self._complaints, self._checked = await self._ask_complaints(), server
                 async with pacing:
@@ -287,7 +301,7 @@ class _Keeper:
         mute_looks = self._mute_looks.pop(name, 0)
         if group is None or self._machine in group.behind:
             return False
-        if self._machine not in (group.leader, *group.current) or name in self._disk.damaged():
+        if self._machine not in (group.leader, *group.current) or name in self.disk.damaged():
             return True
         lane = NatsLane(self._store.links, name)
         whole = await is_whole(lane, self._machine, pace)
@@ -297,5 +311,5 @@ class _Keeper:
             if not await is_damaged(lane, self._machine, pace):
                 return False
             _log.error("a replica is damaged", lane=name)
-            self._disk.note_damage(name)
+            self.disk.note_damage(name)
         return whole is not None

@@ -13,7 +13,7 @@ import structlog
 
 from skywatch.storage.log.access import Access
 from skywatch.storage.log.jetstream.system import WITHHELD, withheld_groups
-from skywatch.storage.log.server.admission import CANDIDACY, Admission, is_in_the_way, unfilled
+from skywatch.storage.log.server.admission import CANDIDACY, Admission, has_its_logs, is_in_the_way
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.gate import is_trusted
 from skywatch.storage.log.server.reloading import reconfigure
@@ -81,10 +81,10 @@ async def rejoin(
                 if kept != withheld:
                     await free_all_but(kept, access, machine, server)
                 yield ruling.obstacle
-            elif unfilled(machine, reports):
-                yield None
-            else:
+            elif has_its_logs(machine, reports):
                 return
+            else:
+                yield None
         await asyncio.sleep(_LOOK_S)
 
 
