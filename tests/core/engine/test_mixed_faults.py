@@ -12,20 +12,13 @@ from tests.core.engine.mixtures import COSTS, SKY, WRONG, Mixture, calm, count, 
 from tests.core.engine.worlds import World, replaying
 
 WORLDS_A_TEST = 5
-CEILINGS = {
-    41: {"by counter": 1},
-    96: {"order": 1},
-}
-"""The breaches that are left, by each test's first seed. They may only fall."""
 
 
 @pytest.mark.parametrize("first", range(1, 101, WORLDS_A_TEST))
-def test_mixed_faults_break_no_more_promises_than_they_did(first):
+def test_mixed_faults_break_no_promise(first):
     seeds = range(first, first + WORLDS_A_TEST)
     found = sum((Counter(count(draw(seed), WRONG)) for seed in seeds), Counter())
-    assert not found - Counter(CEILINGS.get(first, {}))
-    if found:
-        pytest.xfail(f"mixed-faults-remain: {dict(found)}")
+    assert not found
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])

@@ -189,9 +189,14 @@ def seems_passed(aircraft: Aircraft, message: Message) -> bool:
     apart_s, lead_s = message.claim.time - aircraft.last_time, message.lead_s
     if message.spread_s >= UNKNOWN_AGE_S:
         return True
-    rerouted = message.footing == Footing.STEADY.value and message.spread_s >= UNKNOWN_SPREAD_S
-    if rerouted and apart_s < (_FAR_S if _brought_the_last(aircraft, message) else _LATENCY_S):
-        return True  # its new path may be slower than the old one, whose copy may be stalled
+    learned = message.footing == Footing.STEADY.value
+    unsure = message.spread_s >= UNKNOWN_SPREAD_S and (learned or aircraft.last_timed)
+    if unsure and learned and apart_s < _FAR_S:
+        return True  # no transponder sends so soon, so its new path is slower than is known
+    unsure |= message.footing == Footing.BEHIND.value
+    close = message.first_seen < aircraft.latest_seen + _LATENCY_S and not message.clocked
+    if unsure and close and not _brought_the_last(aircraft, message):
+        return True  # a stalled log may hold its receiver's copy from a faster path
     rough = message.spread_s + aircraft.last_spread_s > ROUGH_S
     doubted = apart_s < (_FAR_S if message.corroborated else _WAITING_S)
     doubted |= message.spread_s >= UNKNOWN_SPREAD_S and apart_s < SETTLE_S and lead_s > -SETTLE_S

@@ -108,6 +108,7 @@ def after_seq(gap: Gap, aircraft: Aircraft, message: Message) -> int:
     ):
         after = _by_time(gap.entries, time)
     agreed = abs(gap.placed - time) < _ROOM_S and gap.on_path
+    agreed = agreed and time < gap.entries[gap.after].time + _LEAST_APART_S
     steady = message.timed or message.unbroken or (message.prompt and message.spread_s < SURE_S)
     if agreed and steady and aircraft.unordered_at < time:
         after = gap.after

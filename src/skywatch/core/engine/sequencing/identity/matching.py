@@ -46,6 +46,7 @@ def plain_match(aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick) -> t
     else:
         until = repeats.sent_by(message)
         other = _may_be_of_another(aircraft, arrival, message.claim.time, until, tick)
+        other |= arrival.sent < message.earliest - APART_S and is_zeroed(arrival, tick.feeds)
     return (NONE, NONE) if other else (index, own)
 
 

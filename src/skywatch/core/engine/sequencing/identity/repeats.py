@@ -248,6 +248,7 @@ def _nearest(aircraft: Aircraft, sky: Sky, arrival: Arrival, feeds: Rows[Feed]) 
         message = sky.messages[index]
         if message.body == np.int64(reception.body) and message.head == reception.head:
             apart_s, spreads_s = abs(sent - message.claim.time), spread_s + message.spread_s
+            spreads_s *= not (message.counters and is_zeroed(arrival, feeds))
             fits = apart_s < min(least_s, SAME_S + 1.5 * spreads_s) and spreads_s < UNKNOWN_AGE_S
             if fits or message.role == Role.UNSHOWN.value:
                 if tags.own_copy(sky, message, reception, feeds) != NONE:
