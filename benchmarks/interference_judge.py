@@ -217,9 +217,19 @@ class Judge:
         self._note("sources: an event at all", left.all())
         self._note("sources: exactly one event", (announced == 1).all())
         self._note("sources: exactly one, once merged", (left == 1).all())
+        for burst in bursts:
+            self._judge_ending(burst)
         if events := self._events_of(bursts[0]):
             self._note("sources: seconds to the first notice", waits_s[0])
             self._judge_event(max(events, key=lambda event: len(event.members)), bursts)
+
+    def _judge_ending(self, burst: Burst) -> None:
+        """Whoever else's it was, the last of its events must not end while it is on."""
+        if rows := [event.row for event in self._events_of(burst)]:
+            last = max(rows, key=lambda row: row["issued"])
+            is_early = last["ending"] == "recovered" and last["issued"] < burst.until
+            fault = f"the event of source {burst.source} ended while it was on"
+            self._note("sources: no event ended while it was on", not is_early, fault)
 
     def _judge_event(self, event: Event, bursts: list[Burst]) -> None:
         """Only an event that one source has to itself."""
@@ -250,9 +260,7 @@ class Judge:
         self._note("events: seconds out, start", max(began - since, since - min(struck), 0.0))
         recovered = row["ending"] == "recovered"
         is_last = stopped == self._world.sources[bursts[0].source].on[-1][1]
-        if stopped == self._truth.end:
-            self._note("events: not recovered, while it is on", not recovered)
-        elif is_last and stopped < self._truth.end - 180:
+        if is_last and stopped < self._truth.end - 180:
             self._note("events: seconds out, end", max(max(struck) - until, until - stopped, 0.0))
             self._note("events: recovered, 3 minutes after it stopped", recovered)
 

@@ -1,8 +1,17 @@
 # Two faint sources that come on together can share an event
 
-**Open.** Found by `benchmarks/interference.py`. If two sources come on within 5 s of each other, and each spares most of the aircraft in its reach, a few spared ones between them are no evidence of a gap.
-They are then one event, whose area covers both.
+**Limit.** Found by `benchmarks/interference.py`. If two sources come on within 5 s of each other, and each spares most of the aircraft in its reach, a few spared ones between them are no evidence of a gap.
+One source that reaches the gap too gives the same bytes, if the receivers there can bear it. Three of 150 worlds had such a pair.
 
-Evidence of the gap does build up as more aircraft cross it. But an event never splits, since programs rely on its members staying. A split that is told as the end of one event and the opening of two would cure this.
+The answer that is safe in both is one event. It holds every victim, its area covers both, and it is announced before anybody can have marked it. Victims that are spoofed in a second way alarm as [strays](event-swallows-spoof.md).
 
-**Test.** `test_two_faint_sources_that_come_on_together_are_two_events` in tests/live/delivery/test_sources.py is expected to fail.
+**It was not safe.** In one of those worlds the larger source stopped, its victims' recoveries outweighed the rest, and the event ended while the smaller was on. That is how one event in 150 had ended early.
+An event now goes on while hardly any has recovered in some part of its area. Slow receivers are spread among those that recover, and a second source's victims are not.
+
+**Wrong guess.** We first set the remaining victims against all the traffic round them. The slow ones crowd where the first source had struck hardest, which hid the second.
+
+**A second way to end early.** One aircraft in twenty in an event's area was put down to chance. For a faint source with a wide circle, that was all its victims. Those that were struck as it came on now always count, and an unharmed crossing weighs less.
+
+**Not built.** Splitting an event when the gap shows later. Programs rely on its members staying.
+
+**Tests.** In tests/live/delivery/test_sources.py, `test_two_faint_sources_that_come_on_together_may_be_one_so_one_event_holds_all_they_strike` has the two worlds. The one after it fails in all eight cases without the cure.

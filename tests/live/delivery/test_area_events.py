@@ -414,6 +414,20 @@ def test_a_different_spoof_in_an_events_area_raises_an_alarm(sent, frozen, claim
     assert len({each.area_event for each in own} - {None}) == 1
 
 
+def test_many_unrelated_spoofs_at_once_may_be_one_attack_but_its_mark_covers_no_later_one():
+    run, rng = Run(), np.random.default_rng(0)
+    run.fixed = with_fix(200)
+    for n in range(40):
+        here = np.add(WEST, rng.uniform(-0.8, 0.8, 2))
+        claim = here + rng.normal(0, 1, 2) * 3.0 ** (n % 4 - 3)
+        spoofed = change(n + 1, "opened", tuple(here.tolist()), at=tuple(claim.tolist()))
+        run.at(0 if n < 20 else n, replace(spoofed, true_radius_km=0.2))
+    run.at(50)
+    run.at(55)
+    later = [each.latest for each in run.state.incidents()[20:]]
+    assert {each.incident for each in later if each.area_event} == strays_of(run)
+
+
 def strays_of(run):
     (event,) = run.state.areas.events.values()
     return event.news.strays

@@ -10,7 +10,7 @@ from skywatch.live.delivery import tenure, watch
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.gateway.reports.report import make_report
-from tests.live.delivery.airspace import KM_S, Airspace, Disc
+from tests.live.delivery.airspace import KM_S, STEP_S, Airspace, Disc
 from tests.live.delivery.outcomes import BEGAN, outcome
 from tests.live.delivery.test_area_events import ring
 
@@ -161,16 +161,66 @@ def test_a_source_over_one_thin_airway_stays_one_event_between_its_victims():
     assert (event.state, event.aircraft_count) == ("opened", 8)
 
 
-@pytest.mark.xfail(reason="faint-sources-share-event", strict=True)
-def test_two_faint_sources_that_come_on_together_are_two_events():
-    sky = Airspace(300, 800)
-    sky.immune[100:] = True
-    sky.discs += Disc(-200, 160), Disc(200, 160)
+def told(sky):
+    return [(each.event, each.seqs) for each in sky.notices], sky.spells
+
+
+def test_two_faint_sources_that_come_on_together_may_be_one_so_one_event_holds_all_they_strike():
+    """One source that reaches the gap too gives the same outcomes, if those in it can bear that."""
+    two, one = Airspace(300, 800), Airspace(300, 800)
+    two.immune[100:] = one.immune[100:] = True
+    two.discs += Disc(-200, 160), Disc(200, 160)
+    one.discs.append(Disc(0, 360))
+    for _ in range(24):
+        two.run(STEP_S)
+        one.immune = two.effects == ""
+        one.run(STEP_S)
+    assert told(one) == told(two)
+    (event,) = two.described()
+    assert event.aircraft_count >= (two.effects != "").sum() > 20
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("radius_km", [160, 90])
+def test_an_event_that_two_sources_share_goes_on_until_both_have_stopped(seed, radius_km):
+    sky = Airspace(400, 800, seed)
+    sky.immune[200:] = True
+    sky.discs += Disc(-100, 230), Disc(130 + radius_km, radius_km)
     sky.run(60)
-    assert len(sky.described()) == 2
+    assert len(sky.described()) == 1
+    del sky.discs[0]
+    sky.run(240)
+    assert len(sky.going_on()) == len(sky.described()) == 1
+    sky.discs.clear()
+    sky.run(120)
+    assert not sky.going_on()
 
 
-@pytest.mark.xfail(reason="neighbour-keeps-event-open", strict=True)
+@pytest.mark.parametrize("stops", [0, 1])
+def test_of_two_sources_that_overlap_the_one_that_stops_ends_only_its_own_event(stops):
+    sky = Airspace(300, 800)
+    for disc in Disc(-100, 200), Disc(120, 200):
+        sky.discs.append(disc)
+        sky.run(90)
+    del sky.discs[stops]
+    sky.run(180)
+    assert [each.state == "ended" for each in sky.described()] == [stops == 0, stops == 1]
+
+
+def test_a_source_that_strikes_further_in_time_may_have_been_turned_up_so_its_mark_lapses():
+    """One that never changed gives the same outcomes, if the far aircraft held out for a while."""
+    turned_up, steady = Airspace(300, 600), Airspace(300, 600)
+    turned_up.discs.append(disc := Disc(0, 70))
+    steady.discs.append(Disc(0, 150))
+    for _ in range(120):
+        disc.radius_km = min(disc.radius_km + 1, 150)
+        turned_up.run(STEP_S)
+        steady.immune = turned_up.effects == ""
+        steady.run(STEP_S)
+    assert told(steady) == told(turned_up)
+    assert steady.described()[0].renewal == "grew"
+
+
 def test_an_event_ends_though_another_source_holds_half_of_its_victims():
     sky = Airspace(300, 800)
     sky.discs.append(Disc(0, 200))

@@ -5,9 +5,11 @@ sum, in victims that have recovered there. Each new victim takes from it. It mus
 that are still affected there, and those that fell silent.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
+import scipy
 
 from skywatch.base.jit import Array
 from skywatch.live.delivery.crowds import BURST_S
@@ -17,13 +19,16 @@ from skywatch.live.delivery.stories import length
 
 _PER_VICTIM = 2.0  # taken by a new one: more than it adds by leaving, with those spared beside it
 _PER_STRANGER = 0.7  # times the share that is struck, since it may be one that is spared anyway
-_LEAST_SHARE = 0.5  # or chance, which gives a few victims too, would outweigh the strangers
+_LEAST_SHARE = 0.3  # or chance, which gives a few victims too, would outweigh the strangers
 _BY_CHANCE = 0.05  # of the aircraft in an area, that may be affected with no source
 _PER_AFFECTED, _PER_SILENT = 1.5, 0.5  # needed for each victim that has not left
 _NARROWEST_KM, _LEFT_KM = 25.0, 100.0  # the least radius; and how far beyond it a victim has left
 _AT_ONCE_S_PER_KM = 0.2  # of an area's radius: a fortieth of the time that it takes to cross
 _CROSSING_S = 600.0  # an aircraft that fell silent earlier would have left the area anyway
 _LATELY_S, _SILENCE_S = 15.0, 60.0  # a short spell may be over before it has joined
+_RELEASED = 0.4  # recoveries for each victim that is left, which no source that is on would allow
+_SPOT_AIRCRAFT, _SPOT_CHANCE = 30, 0.05
+_SLOW = 0.25  # of receivers, that take minutes to recover
 _REMEMBERED_S = 3600.0
 
 
@@ -44,10 +49,11 @@ class Crossings:
         self._counted: dict[int, float] = {}  # when each stranger was last in the area
         self._radius_km = 0.0
         self._heard: dict[str, float] | None = None  # when each spell was last heard there
-        self._recovered: list[float] = []  # the times of those in the sum
+        self._recovered: list[tuple[float, Array]] = []  # when and where, of those in the sum
         self._credited = {*credited}
 
-    def read(self, scene: Scene, source: Source) -> Reading:
+    def read(self, scene: Scene, source: Source, neighbours: Iterable[Area]) -> Reading:
+        """`neighbours` are those of the other events whose sources are plainly on."""
         news, members, area = source.news, source.members, source.area
         area = area._replace(radius_km=max(area.radius_km, _NARROWEST_KM))
         away_km = length(scene.present[members] - area.middle)
@@ -58,6 +64,10 @@ class Crossings:
         )
         there = members[is_there & scene.is_witnessed[members]]
         inside = self._exposed_inside(scene, members, area)
+        if len(self._recovered) >= max(FEWEST, _RELEASED * scene.goes_on[there].sum()):
+            for other in neighbours:  # so many have recovered that it may be what holds the rest
+                is_beyond = length(scene.present[there] - other.middle) > other.fringe_km
+                there = there[is_beyond | scene.has_recovered[there]]
         affected, share = scene.one_each(there[scene.goes_on[there]]), news.share
         if news.unharmed < 1 and scene.is_counted and len(affected):
             struck = (length(scene.present[affected] - area.middle) <= area.radius_km).sum()
@@ -69,10 +79,14 @@ class Crossings:
         strangers = self._strangers(scene, members, inside, area)
         unharmed = kept + self._recoveries(scene, there, area)
         unharmed += _PER_STRANGER * max(share, _LEAST_SHARE) * strangers
-        excess = max(len(affected) - _BY_CHANCE * len(inside), 0.0)
+        with_stroke = scene.is_news[affected] & (scene.since[affected] <= news.marked_at.time)
+        excess = max(len(affected) - _BY_CHANCE * len(inside), float(with_stroke.sum()))
         needed = _PER_AFFECTED * excess + _PER_SILENT * _silent(scene, there)
         victims = news.summary.aircraft_count or FEWEST
         is_calm = (kept if cost else unharmed) >= max(needed, min(FEWEST, 2 * victims / 3))
+        recovered = np.reshape([place for _, place in self._recovered], (-1, 3))
+        placed = affected[np.isfinite(scene.last_placed[affected])]
+        is_calm = is_calm and not _has_hot_spot(scene.present[placed], recovered)
         is_seen = not is_calm and len(scene.one_each(lately)) > _BY_CHANCE * len(inside)
         seen = float(scene.last_seen[lately].max()) if is_seen else None
         released = self._released() if is_calm else None
@@ -80,7 +94,7 @@ class Crossings:
 
     def _released(self) -> float | None:
         """Receivers recover soon after it stops, or late, or never. So the early ones date that."""
-        if len(times := np.sort(self._recovered)) < 2:
+        if len(times := np.sort([time for time, _ in self._recovered])) < 2:
             return None
         return float(times[times <= times[len(times) // 4] + BURST_S].max())
 
@@ -109,7 +123,7 @@ class Crossings:
         is_new = np.array([key not in self._credited for key in keys], bool)
         is_new &= is_deeper | (at_once >= 2 + is_further)
         self._credited.update(key for key, new in zip(keys, is_new.tolist(), strict=True) if new)
-        self._recovered += scene.last_seen[rows[is_new]].tolist()
+        self._recovered += [(scene.last_seen[row], scene.present[row]) for row in rows[is_new]]
         return len(np.unique(scene.aircraft[rows[is_new]]))
 
     def _strangers(self, scene: Scene, members: Array, inside: Array, area: Area) -> int:
@@ -136,6 +150,21 @@ class Crossings:
         return np.asarray(
             exposed[length(scene.census.places[exposed] - area.middle) <= area.radius_km]
         )
+
+
+def _has_hot_spot(affected: Array, recovered: Array) -> bool:
+    """Whether hardly any has recovered in some part of the area, as if it had a second source.
+
+    Takes `points`. Receivers that are only slow to recover are spread among the rest.
+    """
+    if len(affected) <= FEWEST or len(recovered) < FEWEST:
+        return False
+    places = np.concatenate([affected, recovered])
+    counts = np.arange(1, min(_SPOT_AIRCRAFT, len(places)))
+    _, nearest = scipy.spatial.KDTree(places).query(affected, counts + 1)
+    usual = max(len(affected) / len(places), _SLOW)
+    chances = scipy.special.bdtrc((nearest < len(affected)).cumsum(axis=1) - 1, counts, usual)
+    return bool(chances.min() * len(affected) < _SPOT_CHANCE)
 
 
 def _silent(scene: Scene, there: Array) -> int:

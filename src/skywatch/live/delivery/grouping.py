@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from typing import Final, NamedTuple
 
 import numpy as np
+import scipy
 
 from skywatch.base.jit import Array
 from skywatch.formats.alerts import EventNews
@@ -32,6 +33,8 @@ SAME_STROKE_S: Final = 3 * BURST_S
 
 _WIDEST_KM = 460.0  # no transmitter on the ground strikes further off, whatever the refraction
 _FAR_KM = 250.0  # at twice this distance, half as much clean traffic parts two places
+_NEIGHBOURS, _LEAST_NEAR = 24, 0.08  # where fewer are struck, a new spell is as likely chance
+_LEAST_NEAR_IF_OFF = 0.3  # for an aircraft that may only have switched ADS-B off
 _FRINGE, _FRINGE_KM = 1.3, 60.0  # a source strikes a few aircraft this far beyond most
 
 
@@ -77,6 +80,11 @@ class Source(NamedTuple):
     @property
     def since(self) -> float:
         return self.news.summary.spoofed_from
+
+    def is_on(self, scene: Scene) -> bool:
+        """Whether it is seen now, and few of its victims have recovered."""
+        affected = scene.goes_on[self.members].sum()
+        return bool(affected >= FEWEST and self.news.unharmed < affected / 4)
 
     def was_seen(self, scene: Scene, time: float | Array) -> Array:
         """Whether it was seen no long while before then."""
@@ -201,7 +209,10 @@ def candidates(scene: Scene, source: Source, free: Array, now: float) -> tuple[A
     is_usual = np.isin(is_spoofed, scene.is_spoofed[source.members]) & (odds >= least_odds)
     is_victim = np.isin(scene.aircraft[rows], scene.aircraft[source.members])
     is_own = is_near & is_known & is_timely & (is_usual | is_victim | with_first)
-    doubts = away_km / area.fringe_km - is_alike - with_first
+    is_open = is_own & ~(is_alike | with_first | is_victim)
+    least = np.where(scene.is_witnessed[rows], _LEAST_NEAR, _LEAST_NEAR_IF_OFF)
+    is_own[is_open] = _victims_near(scene, source, rows[is_open]) >= least[is_open]
+    doubts = away_km / area.fringe_km - is_alike - with_first + bool(source.news.calm) / 2
     return rows[is_own], doubts[is_own]
 
 
@@ -239,6 +250,22 @@ def is_sudden(scene: Scene, rows: Array) -> bool:
 @functools.lru_cache(256)
 def _point(lat: float, lon: float) -> Array:
     return np.asarray(points([(lat, lon)])[0])
+
+
+def _victims_near(scene: Scene, source: Source, rows: Array) -> Array:
+    """Returns the share of each one's nearest neighbours that are this source's victims."""
+    if not len(rows):
+        return np.zeros(0)
+    members = source.members[scene.is_witnessed[source.members]]
+    victims = scene.one_each(members[scene.last_seen[members] > scene.judged - 2 * QUIET_S][::-1])
+    if len(victims) < FEWEST:
+        return np.ones(len(rows))
+    spared = scene.exposed(source.members)
+    spared = spared[~np.isin(scene.census.aircraft[spared], scene.aircraft[victims])]
+    places = np.concatenate([scene.present[victims], scene.census.places[spared]])
+    count = min(_NEIGHBOURS, len(places))
+    _, nearest = scipy.spatial.KDTree(places).query(scene.struck[rows], range(1, count + 1))
+    return np.asarray(np.mean(nearest < len(victims), axis=1))
 
 
 def _onset(scene: Scene, rows: Array) -> float:

@@ -248,7 +248,9 @@ class Watch:
         news, summary, members = source.news, source.news.summary, source.members
         if (name := summary.area_event) not in self._crossings:
             self._crossings[name] = Crossings(self._recovered)
-        reading, until = self._crossings[name].read(scene, source), summary.spoofed_until
+        others = [each for each in self._sources(scene) if each.name != name and each.is_on(scene)]
+        reading = self._crossings[name].read(scene, source, (each.area for each in others))
+        until = summary.spoofed_until
         spells = [scene.spells[row] for row in members.tolist()]
         self.footprints.take(scene, name, reading.affected)
         if reading.seen:
