@@ -19,6 +19,9 @@ machines was not measured again.
 | Put the lone archiver's files in a replicated log, and trim behind that | It still grows without bound. A reception takes about 10 bytes in its log and 8 in a segment, so only verdicts and checkpoints would shrink. |
 | Have another process of the second machine keep the copy | That is an archiver, which the supervisor already restarts. If its disk is full or gone, neither can write. |
 
+**Where another can be placed, it is.** The controller gives every machine an archiver, also in a cluster that an early release planned with three, and a machine whose disk stays full is healed as a dead one is.
+So what is left is a cluster in which all other machines' archivers are down while the machines run. With five replicas, trimming needs three copies, which any majority of the machines that store can give.
+
 With no retention, which is the default, a healthy cluster fills its disks too. `init` says so, and the same alarm gives seven days' notice of both.
 
 **Tests.** `test_the_logs_stay_bounded_with_one_archiver_left` in tests/history/archive/test_faults.py is

@@ -101,7 +101,12 @@ def test_the_registry_is_the_first_to_grow_and_the_last_to_shrink():
 
 
 @pytest.mark.cluster
-async def test_lanes_grow_to_five_outlive_two_servers_and_shrink_to_three(tmp_path):
+async def test_lanes_grow_to_five_outlive_two_servers_and_shrink_to_three(tmp_path, monkeypatch):
+    async def whole_elsewhere(lane, machine):
+        return [each for each in await scrub.whole_elsewhere(lane, machine) if each not in mute]
+
+    mute = []
+    monkeypatch.setattr(moving, "whole_elsewhere", whole_elsewhere)
     with Servers(tmp_path, "abcdef") as servers:
         await servers.healthy()
         async with traffic(servers) as flow, background(flow.flow()):
@@ -116,6 +121,10 @@ async def test_lanes_grow_to_five_outlive_two_servers_and_shrink_to_three(tmp_pa
 
             await flow.advance()
             links.learn(servers.access._replace(replicas=5))
+            await settled_at(5)
+            mute += "ef"  # they answer probes and serve no reads, as with full disks
+            assert all({*group.members} <= {*"abcd"} for group in await settled_at(3, "ef"))
+            mute.clear()
             first, second = await settled_at(5)
             dead = sorted({*first.members} & {*second.members} - {"a"})[:2]
             servers.kill(*dead)

@@ -73,10 +73,11 @@ async def settle(
     async with asyncio.TaskGroup() as tasks:
         while (groups := await lane_groups(links)) is not None:
             led = {lane: group for lane, group in groups.items() if group}
-            all_answer = all(link.linked for link in links.all.values())
             if under_way := [lane for lane, group in led.items() if group.is_moving]:
-                for lane in () if all_answer else under_way:  # one to the dead would never end
-                    await call(links, f"STREAM.CANCEL_MOVE.{lane}")
+                all_answer = all(link.linked for link in links.all.values())
+                for lane in under_way:  # one to a dead or a full server would never end
+                    if not (all_answer and {*led[lane].behind}.isdisjoint(outgoing)):
+                        await call(links, f"STREAM.CANCEL_MOVE.{lane}")
                 return None
             checks = {log: check for log, check in checks.items() if not check.done()}
             waiting = stuck | {lane for lane in led if _log_of(lane) in checks}
@@ -89,7 +90,8 @@ async def settle(
                 if pause:
                     await pause()
                 group = led[change.lane]
-                if (added := await _make(links, change, _holders(links, group.members))) is None:
+                held = _holders(links, group.members)
+                if (added := await _make(links, change, held, outgoing)) is None:
                     stuck.add(change.lane)
                     continue
                 checks[_log_of(change.lane)] = tasks.create_task(_check(links, change.lane, added))
@@ -238,10 +240,13 @@ async def expel(links: Links, ids: Collection[str]) -> None:
                         await client.request("$JS.API.SERVER.REMOVE", request, _ANSWER_S)
 
 
-async def _make(links: Links, change: Move | Resize, held: Collection[str]) -> set[str] | None:
+async def _make(
+    links: Links, change: Move | Resize, held: Collection[str], outgoing: Collection[str]
+) -> set[str] | None:
     """The machines that have gained a replica.
 
-    None if one that it needs is not well. The change may then still be under way.
+    None if one that it needs is not well. The change may then still be under way. It needs no
+    `outgoing` machine, which may answer and yet be full, unless for a majority.
     """
     lane, alive = NatsLane(links, change.lane), {m for m, link in links.all.items() if link.linked}
     source = change.source if isinstance(change, Move) else ""
@@ -251,7 +256,7 @@ async def _make(links: Links, change: Move | Resize, held: Collection[str]) -> s
     async def copy() -> set[str] | None:
         await lane.fence()  # an empty replica could not be told from one that does not answer
         whole = await whole_elsewhere(lane, source)
-        if len(stayers) < majority(len(held)) or not stayers.issubset(whole):
+        if len(stayers & {*whole}) < majority(len(held)) or stayers - {*whole, *outgoing}:
             return None
         if isinstance(change, Move):
             _log.info("moving a replica", **change._asdict())
