@@ -3,7 +3,6 @@
 import hashlib
 import ssl
 import zlib
-from collections import Counter
 from collections.abc import Collection, Container, Mapping
 from pathlib import Path
 from typing import Final, NamedTuple, Protocol
@@ -80,25 +79,6 @@ class Access(NamedTuple):
         alike = [name for name, its in self.computing.items() if its == place]
         turn = alike.index(machine) if len(alike) > 1 else [*self.computing].index(machine)
         return near[turn % len(near)].machine
-
-    def are_apart(self, lane: str) -> bool:
-        """Whether this log's two lanes have three replicas each, on separate machines.
-
-        Any two failures then leave one lane a majority, for three fifths of the bytes.
-        """
-        places = Counter(self.places.values())
-        is_even = len(places) == REPLICAS and {*places.values()} == {2}
-        return lane.startswith("receptions-") and self.replicas > REPLICAS and is_even
-
-    def size_of(self, lane: str) -> int:
-        return REPLICAS if self.are_apart(lane) else self.replicas
-
-    def half_for(self, lane: str) -> list[str]:
-        """One machine of each data centre. The log's other lane has the others."""
-        log, _, side = lane.partition("_")
-        halves = interleaved(self.servers, lambda server: server.place)
-        start = REPLICAS * ((int(log.rpartition("-")[2]) // REPLICAS + (side == "b")) % 2)
-        return [server.machine for server in halves[start : start + REPLICAS]]
 
     def holders_of(
         self, log: str, absent: Container[str] = (), *, aside: bool = False

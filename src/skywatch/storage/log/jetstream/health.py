@@ -92,7 +92,7 @@ def _lane_problems(groups: dict[str, Group | None], access: Access) -> list[str]
             continue
         for machine in group.behind:
             lanes.setdefault(f"the replica on {machine} is behind", []).append(name)
-        if len(group.members) < access.size_of(name):
+        if len(group.members) < access.replicas:
             lanes.setdefault("too few replicas", []).append(name)
         elif not is_spread(group.members, access.places):
             lanes.setdefault(_NOT_SPREAD, []).append(name)

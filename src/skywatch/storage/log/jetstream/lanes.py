@@ -140,8 +140,6 @@ class NatsLane(Lane):
             config = self._config_on(
                 links.access.holders_of(self._log_name, absent, aside=self.name.endswith("_ledger"))
             )
-            if links.access.are_apart(self.name):
-                config = self._config_on(links.access.half_for(self.name))
             answer = await call(links, f"STREAM.CREATE.{self.name}", config, _READ_S)
             if succeeded(answer):
                 return True
@@ -193,7 +191,7 @@ class NatsLane(Lane):
         """Only those known to hold one, if that is all of them."""
         machines = [link.server.machine for link in self._links.usable()]
         known = [machine for machine in machines if machine in self._holders]
-        if len(known) >= self._links.access.size_of(self.name):
+        if len(known) >= self._links.access.replicas:
             return known
         if (now := asyncio.get_running_loop().time()) > self._strangers_until:
             self._strangers, self._strangers_until = set(), now + _MEMORY_S

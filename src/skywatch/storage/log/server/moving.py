@@ -71,12 +71,7 @@ async def settle(
     stuck, size = set[str](), size or links.access.replicas
     checks: dict[str, asyncio.Task[None]] = {}  # of new replicas, by log
     async with asyncio.TaskGroup() as tasks:
-        while (every := await lane_groups(links)) is not None:
-            groups = {
-                lane: group
-                for lane, group in every.items()
-                if outgoing or not links.access.are_apart(lane)
-            }
+        while (groups := await lane_groups(links)) is not None:
             led = {lane: group for lane, group in groups.items() if group}
             if under_way := [lane for lane, group in led.items() if group.is_moving]:
                 all_answer = all(link.linked for link in links.all.values())
