@@ -70,6 +70,19 @@ def test_a_reader_that_is_behind_asks_less_often_and_gets_no_whole_entry(behind_
     assert counts["whole"] == 0 and counts["requests"] <= most_requests
 
 
+def test_a_reader_that_is_behind_asks_for_more_only_if_it_is_far(monkeypatch):
+    monkeypatch.setattr(slices, "ANSWER_BYTES", 500)  # a few slices
+
+    async def scenario(world):
+        world.has_every_log = False
+        world.spawn("a", ingest)
+        await asyncio.sleep(60)
+        return await read_all(world)
+
+    near, far = (simulate(scenario, 0, spread)["requests"] for spread in (False, True))
+    assert near > 25 and far < 10
+
+
 def test_one_of_many_shards_gets_slices_even_of_a_local_log():
     async def scenario(world):
         world.spawn("a", ingest)

@@ -22,6 +22,8 @@ from skywatch.storage.log.hedging import abandon
 
 ANSWER_BYTES: Final = 128 << 10
 """Every scorer may have an answer on its way at once, and heartbeats queue behind them all."""
+LARGEST_ANSWER_BYTES: Final = 1 << 20
+"""A scorer that is behind asks for up to this, while an answer's wait is mostly distance."""
 KEPT_ENTRIES: Final = 450
 KEPT_BYTES: Final = 192 << 20
 """Older entries are read from the log, once for all the scorers that are about as far behind."""
@@ -160,7 +162,7 @@ async def follow_slices(
     """Like the log's `follow`, but an entry's data may decode only for this shard."""
     log, machine = await store.log(reception_log(ingest)), ""
     now = asyncio.get_running_loop().time
-    answered_at = -math.inf
+    answered_at, wanted_bytes = -math.inf, ANSWER_BYTES
 
     def reads_whole() -> bool:
         return store.has_every_log and shards <= _MOST_WHOLE_SHARDS
@@ -199,7 +201,7 @@ async def follow_slices(
 
     async def fetch() -> _Answer | None:
         """A probe's answer queues behind the slices. If it comes alone, they were lost."""
-        asked = [asking := asyncio.create_task(ask(ANSWER_BYTES))]
+        asked = [asking := asyncio.create_task(ask(wanted_bytes))]
         try:
             while not (await asyncio.wait([asking], timeout=_DOUBT_S))[0]:
                 asked.append(probe := asyncio.create_task(ask(0)))
@@ -218,7 +220,11 @@ async def follow_slices(
             await asyncio.sleep(_HOLD_S)
 
     while True:
+        asked_at = now()
         if (fetched := await fetch()) is not None:
+            is_full = sum(map(len, fetched.slices)) >= wanted_bytes
+            has_room = is_full and now() < asked_at + 2 * store.bus.round_trip_s
+            wanted_bytes = min(2 * wanted_bytes, LARGEST_ANSWER_BYTES) if has_room else ANSWER_BYTES
             for piece in fetched.slices:
                 yield Entry(first, piece, epoch=0)
                 first += 1
