@@ -5,11 +5,14 @@ import errno
 import shutil
 from types import SimpleNamespace
 
+import pytest
+
 from skywatch.cluster import config as configs
 from skywatch.cluster.config import Config, Machine, Role, load_config
 from skywatch.cluster.health import Clocks
 from skywatch.cluster.planning.changes import with_loss, with_shards, without_machine
 from skywatch.cluster.planning.plan import plan
+from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision import host
 from skywatch.cluster.supervision.disk import DiskWatch
 from skywatch.cluster.supervision.layouts import ask_for_layout
@@ -73,3 +76,25 @@ async def test_a_disk_that_will_not_delete_moved_replicas_only_keeps_its_machine
     await until(lambda: not survey.supervisor.has_moved_replicas)
     assert (await survey.machine()).is_fit and not replicas.exists()
     watching.cancel()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_machine_that_was_unfit_rests_unless_it_is_restarted(is_restarted, tmp_path, monkeypatch):
+    whole = plan([Machine(f"m{n}", f"10.0.0.{n}", 7400) for n in range(4)], 100)
+    lost = without_machine(with_loss(whole, "m0", ["m0"], "its network is slow"), "m0")
+
+    async def scenario(_world):
+        config = Config(
+            folder=tmp_path, layout=lost if is_restarted else whole, machine="m0", password="p"
+        )
+        clock = SimpleNamespace(read=lambda: Clocks(0, None), problem=None)
+        survey = Survey(Supervisor(config, restart=True), None, clock, DiskWatch(tmp_path))
+        survey.registry = Registry()
+        assert not survey._own_problems()
+        survey.supervisor.adopt(lost)
+        while (await survey.machine()).problems:
+            await asyncio.sleep(60)
+        return now()
+
+    monkeypatch.setattr("skywatch.cluster.supervision.survey.uptime", now)
+    assert simulate(scenario, 0) == pytest.approx(0 if is_restarted else 3600, abs=61)

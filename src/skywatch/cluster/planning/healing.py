@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from skywatch.cluster.config import Layout, NodeSpec, Role
-from skywatch.cluster.health import DRAINED, SHARE_OF, MachineStatus, NodeStatus
+from skywatch.cluster.health import DRAINED, SHARE_OF, MachineStatus, NodeStatus, problems_of
 from skywatch.cluster.planning import changes
 from skywatch.cluster.planning.storing import FEWEST_MACHINES
 
@@ -25,6 +25,7 @@ def next_layout(layout: Layout, seen: Sighting) -> Layout:
     nodes = {node.name: node for status in seen.alive.values() for node in status.nodes}
     for name, lost in layout.lost.items():
         is_back = name in fit and not fit[name].problems
+        is_back = is_back and not (lost.ailment and problems_of(fit[name].nodes))
         if is_back and _can_stop(lost.nodes, layout, nodes):
             return changes.with_return(layout, name, dead)
     if layout.leavers and _lacks_a_door(layout, fit):

@@ -80,7 +80,7 @@ class Controller:
         Only the controller asks, so that no machine is asked by every other.
         """
         computing = layout.places.keys() - {*layout.servers}
-        while self._survey.supervisor.config.machine or computing:
+        while True:
             answers = await self._ask(layout.machines)
             unfit = {name for name, status in answers.items() if not status.is_fit}
             self._unfit = unfit | computing - answers.keys()

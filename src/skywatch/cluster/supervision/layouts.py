@@ -57,7 +57,8 @@ async def _run_layout(
     supervisor, changed = survey.supervisor, asyncio.Event()
     if supervisor.adopt(registry.layout):
         return
-    await supervisor.shed(is_fit=not survey.disk.has_failed)
+    lost = supervisor.config.layout.lost.get(supervisor.config.machine or "")
+    await supervisor.shed(is_fit=not (survey.disk.has_failed or (lost and lost.ailment)))
     await supervisor.redirect_storage()
     registry.on_change(lambda _change: changed.set())
     async with asyncio.TaskGroup() as tasks:
