@@ -29,6 +29,9 @@ With three machines:
 
 The model has no time in it but the gate's, so "on time" there means only that a majority never lacks.
 
+`test_role_pairs.py` adds the roles. It has 108 pairs of six harms on a log's writer, its standby and a reader, with the real fencing and failover.
+None loses an entry, and writes stop only while there is no majority, or both the writer and its standby are gone.
+
 ## Why the rest must wait
 
 **One is away, and the other has no proof** (24 pairs). B and the absent C may have saved entries that A missed. If B lost power it still has them, and if it is an old copy it does not,

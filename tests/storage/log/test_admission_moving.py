@@ -1,4 +1,4 @@
-"""The gate's rule against a model of Raft, for a lane whose replicas move among five machines."""
+"""The gate's rule against a model of Raft, for a lane whose replicas move, grow or shrink."""
 
 import copy
 import random
@@ -15,11 +15,12 @@ SEEDS = range(3000)
 class Lane:
     """An entry is its term, and the members from then on."""
 
-    def __init__(self, seed, is_eager):
-        self.random, self.is_eager = random.Random(seed), is_eager
-        self.term = 1
-        self.acknowledged = [(1, frozenset("abc"))] * 2
-        self.logs = {machine: list(self.acknowledged) for machine in "abc"}
+    def __init__(self, seed, is_eager, sizes):
+        self.random, self.is_eager, self.sizes = random.Random(seed), is_eager, sizes
+        self.term, self.machines = 1, MACHINES + "f" * (sizes[-1] > 4)
+        first = self.machines[: sizes[0]]
+        self.acknowledged = [(1, frozenset(first))] * 2
+        self.logs = {machine: list(self.acknowledged) for machine in first}
 
     def end(self, machine):
         return Position(self.logs[machine][-1][0], len(self.logs[machine]))
@@ -63,14 +64,16 @@ class Lane:
         """A write, and perhaps a step of a move."""
 
         def some():
-            sizes = [0, 3, 4, 4, 5] if may_fail else [4, 5]
-            return self.random.sample(MACHINES, self.random.choice(sizes))
+            left_out = [len(self.machines), 2, 1, 1, 0] if may_fail else [1, 0]
+            size = len(self.machines) - self.random.choice(left_out)
+            return self.random.sample(self.machines, size)
 
-        leader = self.elect(MACHINES)
+        leader = self.elect(self.machines)
         members = self.members(leader)
         if self.write(leader, members, some()) and self.random.random() < 0.5:
-            if len(members) == 3:
-                changed = self.random.choice(sorted(set(MACHINES) - members))
+            is_between = self.sizes[0] < len(members) < self.sizes[-1]
+            if len(members) == self.sizes[0] or (is_between and self.random.random() < 0.6):
+                changed = self.random.choice(sorted(set(self.machines) - members))
                 self.logs[changed] = list(self.logs[leader])  # it is copied before it is added
             else:
                 changed = self.random.choice(sorted(members - {leader}))
@@ -79,7 +82,7 @@ class Lane:
     def drop_if_moved(self, machine):
         """As a server does once it hears that the move is over."""
         members = self.acknowledged[-1][1]
-        if len(members) == 3 and machine not in members.union(*self._pending()):
+        if len(members) % 2 and machine not in members.union(*self._pending()):
             self.logs.pop(machine, None)
 
     def _pending(self):
@@ -94,22 +97,25 @@ class Lane:
         return report._replace(positions={"x": self.end(machine)}, voters=voters, lanes={"x"})
 
 
-def crash_and_restart(seed, is_rough, names_voters=True, also_late=None, is_eager=True):
+def crash_and_restart(
+    seed, is_rough, names_voters=True, also_late=None, is_eager=True, sizes=(3, 4)
+):
     """Whether all got in. A rough run has an old disk, and any number of interrupted writes."""
-    lane, old = Lane(seed, is_eager), None
-    for left in reversed(range(lane.random.randint(1, 8))):
+    lane, old = Lane(seed, is_eager, sizes), None
+    machines = lane.machines
+    for left in reversed(range(lane.random.randint(1, 8 * (sizes[-1] - sizes[0])))):
         if is_rough and (old is None or lane.random.random() < 0.3):
             old = copy.copy(lane.logs.get("b"))
         lane.work(may_fail=is_rough or not left)
-        lane.drop_if_moved(lane.random.choice(MACHINES))
+        lane.drop_if_moved(lane.random.choice(machines))
     if old:
         lane.logs["b"] = old
-    gates, joined = {machine: Admission(machine) for machine in MACHINES}, {}
-    late = lane.random.choice([None, *MACHINES])
+    gates, joined = {machine: Admission(machine, sizes[-1] - 1) for machine in machines}, {}
+    late = lane.random.choice([None, *machines])
     for step in range(500):
-        present = [m for m in MACHINES if m not in (late, also_late) or step > 20]
+        present = [m for m in machines if m not in (late, also_late) or step > 20]
         machine = lane.random.choice(present)
-        reports = dict.fromkeys(MACHINES)
+        reports = dict.fromkeys(machines)
         reports |= {m: lane.report(m, joined.get(m), names_voters) for m in present}
         if machine in joined:
             lane.drop_if_moved(machine)
@@ -119,7 +125,7 @@ def crash_and_restart(seed, is_rough, names_voters=True, also_late=None, is_eage
         heard = [m for m in sorted(joined) if lane.random.random() < 0.8]
         if leader := lane.elect(heard, [m for m in joined if joined[m] == {CANDIDACY + "x"}]):
             lane.write(leader, lane.members(leader), joined)
-            if len(joined) == len(MACHINES) and not any(map(joined.get, lane.members(leader))):
+            if len(joined) == len(machines) and not any(map(joined.get, lane.members(leader))):
                 return True
     return False
 
@@ -140,6 +146,13 @@ def test_nothing_is_lost_to_an_old_disk_while_two_servers_are_absent(also_late):
         crash_and_restart(seed, is_rough=True, also_late=also_late)
 
 
+@pytest.mark.parametrize("sizes", [(5, 6), (3, 6)], ids=str)
+def test_a_lane_of_five_or_on_its_way_there_loses_nothing_and_outlives_any_crash(sizes):
+    for seed in SEEDS[:300]:
+        assert crash_and_restart(seed, is_rough=False, sizes=sizes), seed
+        crash_and_restart(seed, is_rough=True, sizes=sizes, also_late=[None, "c"][seed % 2])
+
+
 def test_every_server_gets_in_however_often_a_move_was_interrupted():
     assert all(crash_and_restart(seed, is_rough=True) for seed in SEEDS)
 
@@ -156,7 +169,7 @@ def test_an_addition_that_the_furthest_member_lacks_is_not_waited_for(term, may_
     assert ruling.withheld == (set() if may_stand else {CANDIDACY + "x"})
 
 
-@pytest.mark.xfail(reason="gate-waits-for-dead-node", strict=True)
+@pytest.mark.xfail(reason="interrupted-moves-lock-gate", strict=True)
 def test_every_server_gets_in_though_the_furthest_replica_may_not_stand():
     assert all(crash_and_restart(seed, is_rough=True, is_eager=False) for seed in SEEDS)
 

@@ -6,10 +6,12 @@ A lane's records and a Raft group's log are each a *store*: a folder of blocks o
 import errno
 import json
 import os
+import re
 import string
 import struct
 import time
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 from typing import Any, Final, NamedTuple
@@ -20,6 +22,7 @@ from skywatch.base.private import write_private
 TERM_FILE: Final = "tav.idx"
 DESCRIPTION: Final = "meta.inf"
 
+_RAFT_FILE: Final = re.compile(r"\d+\.blk|snap\.\d+\.\d+|tav\.idx")
 _MOST_ELECTIONS: Final = 1 << 32  # with no entry between them
 _BAD_SECTOR: Final = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # the last two are ext4's and XFS's
 _MESSAGE: Final = struct.Struct("<IQQH")  # length, sequence, time, subject length
@@ -107,19 +110,18 @@ def position(group: Path) -> Position:
 
 def tail(group: Path, known: Tail) -> Tail:
     """Reads only the headers that follow those of an earlier look."""
-    logs, snapshots = blocks(group), _snapshots(group)
-    stats = [path.stat() for path in (*logs, *snapshots, *group.glob(TERM_FILE))]
+    stats = [*_raft_files(str(group))]
     changed_ns = max((each.st_ctime_ns for each in stats), default=0)
     size = sum(each.st_size for each in stats)
     if (changed_ns, size) == (known.changed_ns, known.size):
         return known
     found, is_torn = Tail(), False
-    for block in reversed(logs):
+    for block in reversed(blocks(group)):
         found = _tail_of(block, known)
         is_torn |= found.is_torn
         if found.end.entries:
             break
-    end = max([found.end, *map(_end_of, snapshots)])
+    end = max(found.end, _snapshot_position(group))
     return found._replace(end=end, is_torn=is_torn, changed_ns=changed_ns, size=size)
 
 
@@ -148,6 +150,13 @@ def purged(group: Path) -> int:
     commands = _group_commands(group)
     purges = (json.loads(c.removeprefix(_PURGE)) for c in commands if c.startswith(_PURGE))
     return max((int(purge["request"]["seq"]) - 1 for purge in purges), default=0)
+
+
+def _raft_files(group: str) -> Iterator[os.stat_result]:
+    """Without `Path`, which would take most of the time of a look."""
+    for folder in (group, f"{group}/msgs", f"{group}/snapshots"):
+        with suppress(FileNotFoundError), os.scandir(folder) as entries:
+            yield from (entry.stat() for entry in entries if _RAFT_FILE.fullmatch(entry.name))
 
 
 def _tail_of(block: Path, known: Tail) -> Tail:

@@ -124,7 +124,8 @@ class _Gate:
         finally:
             asking.cancel()
         if asking.result():
-            _log.info("storage has the same disk as before, and keeps its place")
+            withheld = sorted(self._proof.withheld)
+            _log.info("storage has the same disk as before, and keeps its place", but=withheld)
             self._take_place(self._proof.withheld)
         else:
             self._give_up_place()

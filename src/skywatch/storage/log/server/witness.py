@@ -66,7 +66,8 @@ class Witness:
 
     def restart(self, server: psutil.Process) -> None:
         """Tells the supervisor that this exit is no failure, which needs no room on the disk."""
-        self._wish.touch(0o600)
+        with suppress(OSError):  # only `--no-restart` depends on it
+            self._wish.touch(0o600)
         with suppress(psutil.NoSuchProcess):
             server.terminate()
 
