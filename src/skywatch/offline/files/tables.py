@@ -158,9 +158,10 @@ def _find_header(path: Path, file: TextIO, names: Sequence[str]) -> tuple[int, s
         for separator in ",;\t|":
             cells = next(csv.reader([text], delimiter=separator, skipinitialspace=True))
             header = [re.sub(r"[\s()-]+", "_", cell.lower()).strip("_") for cell in cells]
-            header = [
-                name if (own := _OWN_NAMES.get(name, name)) in header else own for name in header
-            ]
+            others = {
+                other: own for other, own in _OWN_NAMES.items() if own in {*names} - {*header}
+            }
+            header = [others.get(name, name) for name in header]
             if set(names) <= set(header):
                 return line, separator, header
             nearest = max(nearest, header, key=lambda found: len(set(names) & set(found)))
