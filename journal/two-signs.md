@@ -31,9 +31,31 @@ So we asked why two counters had been wrong. A stream shows a step back by itsel
 - Two counters that agree prove a time if one is unbroken. [Both may still have paused alike](bugs/radios-pause-alike.md).
 - One counter needs a place, since a radio that pauses leaves no gap in its counter.
 
+With the whole engine, before; after. Seeds 20001 to 20080, 10191 and 10485 are 76 worlds with counters, and 40 more are stressed.
+
+| | false `sent` | `sent`, % | `after_seq` told | after its first arrival | honest and outvoted | alerted |
+| --- | --- | --- | --- | --- | --- | --- |
+| mixed | 416; 0 | 93.5; 91.8 | 27,990; 25,406 | 496; 742 | 65; 85 | 576; 576 |
+| stressed | 6; 0 | 85.9; 79.9 | 31,632; 27,357 | 472; 717 | 31; 41 | 284; 284 |
+
+Those seeds shaped the rule. Seeds 31001 to 31240 were fresh, and had no false `sent` in 1.86 million messages.
+
+## Young zeros
+
+But 120 fresh stressed worlds had 57, in two of them, and both came from a zero that had only just been given.
+
+| seed | cause | rule |
+| --- | --- | --- |
+| 110065 | A first level was the middle one of six feeds. Four were 2.6 s slow, and had yet to share two aircraft with the others. | A first level that any member was ahead of is doubted for 2.5 s. |
+| 110079 | In a queue, zeros were learned again from counters that had stepped unseen. | A young zero is not unbroken. |
+
+Neither costs a proof in 24 skies with no fault. We first doubted the first level of every small group, wherever a wide one existed. That missed 110065, whose slow group was the only one.
+
+If every counter is a second slower than some feed with none, all zeros are late, and are doubted. That used to be counted only once there were zeros, which left 7 false times in two cold starts. It is now a bound that each counter keeps from its first copy.
+
 ## The first second
 
-With no fault, 98.9% of the messages that a counter heard were `sent`, in 12 skies of 100 s from a cold start. The rest came before the first zeros. But those messages wait a second for their verdicts anyway, so their copies are now read again when they are judged. That gives 99.8%.
+With no fault, 98.9% of the messages that a counter heard were `sent`, in 12 skies of 100 s from a cold start. The rest came before the first zeros. But those messages wait a second for their verdicts anyway, so their copies are now read again when they are judged. That gives 99.8%, and 99.87% in 24 fresh skies.
 
 ## What failed
 

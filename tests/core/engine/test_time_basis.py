@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.intake.records import BACKLOG, YOUNG
+from tests.core.engine.mixtures import WRONG, Mixture, run
 from tests.core.engine.stage import T0, Stage, cruise, first, late
 from tests.core.engine.test_repeats import assert_alike
 
@@ -86,3 +87,15 @@ def test_a_prompt_counter_dates_a_message_before_any_arrival_however_slow_its_fe
     stage.fly(10, 10.5, by=[0]).hold_back(1, 10.5)
     (verdict,) = stage.run()
     assert verdict["time_basis"] == "sent" and 9.99 < verdict["time"] - T0 < 10.01
+
+
+@pytest.mark.parametrize(
+    "mixture",
+    [
+        Mixture(110065, "steady", 0.3, np.inf, 0.5, "sound", "looping", True, True, 1.0),
+        Mixture(110079, "slipping", 0.3, 20.0, 0.5, "sound", "moving", True, False, 1.0),
+    ],
+    ids=["a first level from a slow majority", "zeros from counters that stepped unseen"],
+)
+def test_young_zeros_give_no_false_time(mixture):
+    assert not run(mixture).sql(WRONG["false sent"]).fetchall()

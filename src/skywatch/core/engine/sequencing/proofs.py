@@ -51,7 +51,7 @@ def take_in(message: Message, copy: Copy, feed: Feed, sent: float, measured: boo
     measured &= abs(copy.heard - feed.delay_s - time) < SAME_S
     prompt = measured and copy.lag_s <= LONGEST_BATCH_S and not feed.queued
     moved = 0 <= feed.connection != copy.connection or copy.flags & YOUNG != 0
-    unbroken = prompt or (measured and not moved)
+    unbroken = prompt or (measured and not (moved or feed.young))
     if abs(time - message.since) > _AGREED_S:
         if message.counters and prompt + unbroken <= message.prompt_counters + message.unbroken:
             return

@@ -16,7 +16,8 @@ it has held for a while in a *wide* group: one of many counters, or of most that
 Only this lets a level rise faster than crystals drift: a whole group has stood just as far behind
 for minutes. That is likelier a leap of the server's clock than a queue, but it may be either. So
 those zeros are *doubted* for an hour: they date copies, and prove no time. So are zeros while feeds
-with no counter keep bringing messages before the times that they give.
+with no counter keep bringing messages before the times that they give. So, for a moment, is a first
+level that any one member was ahead of.
 """
 
 import math
@@ -269,10 +270,13 @@ def _date(
         np.array([radios[row].doubted_until * (zeros[row].zero != 0.0) for row in group])
     )[len(group) // 2]
     late = [level + zeros[row].offset > counters[row].preceded + _AHEAD_S for row in group]
+    lowest = min([counters[row].lowest - zeros[row].offset for row in group])
     if 2 * stood > len(group):
         level, doubted_until = arrived, now + _DOUBTED_S
     elif sum(late) >= _enough(len(group)):
         doubted_until = max(doubted_until, now + _QUEUE_HELD_S)
+    elif voted == math.inf and level > lowest + _AHEAD_S:  # too few have shown that yet
+        doubted_until = now + LIVE_S
     for row in group:
         zero, counter = zeros[row], counters[row]
         if level < math.inf and counter.upset_at != now and not _belies(counter, zero, level, now):
