@@ -1,6 +1,8 @@
 """With six machines or more in three data centres, any two may fail. Only a few store."""
 
+import contextlib
 import itertools
+import os
 import random
 from collections import Counter
 from dataclasses import replace
@@ -8,6 +10,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
+from skywatch.base.errors import InputError
 from skywatch.base.spreading import majority
 from skywatch.cluster.config import Machine, Role
 from skywatch.cluster.health import UNFIT, NodeStatus
@@ -25,6 +28,7 @@ from tests.cluster.test_datacenters import access, machines
 from tests.support.cluster import Cluster, write_operators
 
 LANES = ["registry_ledger", "alerts_a", "shard-0-0_a", "shard-0-1_a", "receptions-2_a"]
+SEEDS = range(*map(int, os.environ.get("SKYWATCH_SEEDS", "0:30").split(":")))
 FLEETS = ["abcabc", "aaabbc", "aabbccd", "aaaaabbc", "abcabcabc", [None] * 7]
 
 
@@ -62,20 +66,37 @@ class Model:
                 own.remove(self.rng.choice(sorted(own & self.dead or own)))
         return bool(move or step)
 
+    def step(self):
+        """Returns whether anything changed."""
+        is_moving, before = self.move_a_replica(), self.layout
+        holding = None if is_moving else set().union(*self.held.values())
+        self.layout = next_layout(before, sighting(before, self.dead)._replace(holding=holding))
+        layout = self.layout
+        assert self.margin().may_fail >= 0, "a step stopped verdicts"
+        assert all(each <= {*layout.servers} for each in self.held.values())
+        assert len(self.held["registry_ledger"]) <= layout.replicas, "a lease could be stale"
+        assert len({node.name for node in layout.nodes}) == len(layout.nodes)
+        return is_moving or layout != before
+
     def settle(self):
-        for _ in range(2000):
-            is_moving, before = self.move_a_replica(), self.layout
-            holding = None if is_moving else set().union(*self.held.values())
-            seen = sighting(before, self.dead)._replace(holding=holding)
-            self.layout = next_layout(before, seen)
-            assert self.margin().may_fail >= 0, "a step stopped verdicts"
-            assert all(each <= {*self.layout.servers} for each in self.held.values())
-            assert len(self.held["registry_ledger"]) <= self.layout.replicas, (
-                "a lease could be stale"
-            )
-            if self.layout == before and not is_moving:
-                return
-        pytest.fail("the layout never settled")
+        assert not all(self.step() for _ in range(2000)), "the layout never settled"
+
+    def command(self, number):
+        rng, layout = self.rng, self.layout
+        name = rng.choice(layout.known_machines).name
+        place = layout.machine(name).datacenter and rng.choice("abcd")
+        new = Machine(f"n{number}", f"10.1.0.{number}", 7400, place)
+        commands = [
+            lambda: changes.with_machine(layout, new, self.dead),
+            lambda: changes.with_leaver(layout, name, self.dead),
+            lambda: changes.with_datacenters(layout, {name: place}, self.dead),
+            lambda: changes.with_shards(layout, rng.randint(1, 4)),
+        ]
+        with contextlib.suppress(InputError):
+            self.layout = rng.choice(commands)()
+        if self.margin().may_fail < 0:  # `reshard` refuses that
+            assert self.layout.generation > layout.generation
+            self.layout = layout
 
     def assert_at_full_strength(self):
         layout = self.layout
@@ -123,6 +144,27 @@ def test_a_cluster_that_grows_gets_five_replicas_and_one_that_shrinks_three(seed
         model.settle()
         assert name not in model.layout.places and model.margin().may_fail == model.layout.survives
     assert model.layout.replicas == 3 and {*map(len, model.held.values())} == {3}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_no_step_stops_verdicts_as_commands_overlap_with_the_failures_that_status_allows(seed):
+    rng = random.Random(seed)
+    fleet = rng.choice([*FLEETS, "a", "abc", [None], [None] * 4])
+    model = Model(plan.plan(machines(fleet), rng.choice([40, 20_000])), rng)
+    for number in range(40):
+        if (draw := rng.random()) < 0.4:
+            model.command(number)
+        elif draw < 0.7 and (safe := model.margin().safe_to_restart):
+            model.dead.add(rng.choice(safe))
+        elif model.dead:
+            model.dead.remove(rng.choice(sorted(model.dead)))
+        for _ in range(rng.choice([0, 1, 3, 20])):
+            model.step()
+    model.dead = set()
+    model.settle()
+    layout = model.layout
+    assert not (unfinished(layout) or layout.lost or layout.leavers)
+    assert model.margin().may_fail == (0 if layout.lodgers else layout.survives)
 
 
 def as_released(fleet):
