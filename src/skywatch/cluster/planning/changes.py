@@ -45,7 +45,7 @@ def wanted_servers(layout: Layout, dead: Collection[str] = ()) -> list[str]:
 def wanted_replicas(layout: Layout) -> int:
     if layout.edition < FEW_SERVERS_EDITION:
         return layout.replicas
-    return replicas_on(max(len(wanted_servers(layout)), FEWEST_MACHINES))
+    return replicas_on(len(wanted_servers(layout)))
 
 
 def spare_servers(layout: Layout) -> list[str]:

@@ -4,7 +4,7 @@ from collections import Counter
 
 from skywatch.base.spreading import FEWEST_PLACES
 from skywatch.cluster.config import Layout
-from skywatch.cluster.planning.storing import MOST_SERVERS, choose_servers
+from skywatch.cluster.planning.storing import MOST_REPLICAS, choose_servers
 
 
 def not_survived(layout: Layout) -> list[str]:
@@ -28,7 +28,8 @@ def not_survived(layout: Layout) -> list[str]:
         for name, size in sizes.items()
         if 2 * size >= sizes.total()
     ]
-    if len(layout.machines) >= MOST_SERVERS and len(choose_servers(layout.machines)) < 5:
+    could_store = len(choose_servers(layout.machines))
+    if len(layout.machines) > MOST_REPLICAS > could_store:
         warnings.append(
             "two data centres have one machine each. Verdicts would stop if both of those "
             "failed: to survive the loss of any two machines, give either a second"

@@ -12,7 +12,7 @@ MOST_SERVERS: Final = 6
 """Two in each of three data centres. Servers talk in pairs, and every process dials them all."""
 MOST_IN_A_DOMAIN: Final = 2
 """With more, its loss could take a majority of five replicas, or of the servers."""
-_SIZES: Final = (5, 3, 1)
+MOST_REPLICAS: Final = 5
 
 
 def choose_servers(
@@ -30,5 +30,5 @@ def choose_servers(
 
 
 def replicas_on(servers: int) -> int:
-    """How many replicas a lane has on so many servers. An even number would survive no more."""
-    return next(size for size in _SIZES if size <= servers)
+    """Returns how many a lane has on so many servers. Four would survive no more than three."""
+    return MOST_REPLICAS if servers >= MOST_REPLICAS else FEWEST_MACHINES

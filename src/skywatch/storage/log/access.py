@@ -12,6 +12,7 @@ from skywatch.base.spreading import failure_domains, interleaved
 ACCOUNT: Final = "skywatch"  # owns the streams
 SYSTEM: Final = "system"  # may ask the servers about themselves
 REPLICAS: Final = 3
+"""Of a lane, unless the cluster has the machines for more."""
 
 
 class Server(NamedTuple):
