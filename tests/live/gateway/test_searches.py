@@ -203,13 +203,16 @@ def test_a_window_finds_every_area_event_and_gap_that_went_on_in_it_and_no_other
 
 
 def test_a_window_finds_every_spell_that_overlaps_it_and_only_for_its_operators():
-    spans, steps = random_spans(rng := random.Random(2)), {}
+    spans, steps, going_on = random_spans(rng := random.Random(2)), {}, []
     for n, (began, saved, ended) in spans.items():
         spell = Spell(f"{n:06x}", "no_fix", float(began), float(saved), operators={"north"})
         steps[saved] = {"spells": [spell, replace(spell, operators={"west"}, callsign=f"FIN{n}")]}
         if ended:
             steps[ended] = {"spells": [replace(spell, last_seen=ended, ending="recovered")]}
-    tables = filled(steps)
+        else:
+            going_on.append(spell)
+    last = max(steps) + 1  # a dispatcher saves these each minute, and without that they lapse
+    tables = filled(steps | {last: {"spells": [replace(e, last_seen=last) for e in going_on]}})
     for window, meets in windows(rng, spans):
         for order in "oldest", "newest":
             spells = every_page(tables.spells, SpellSearch(order=order, **window))
