@@ -86,7 +86,8 @@ def test_a_thawed_node_keeps_the_lags_that_a_clock_shows():
         cut(batcher, connection, heard(second), second)
     receptions = cut(batcher, connection, heard(10, 18, 19.9), 20)
     assert receptions["lag_s"] == pytest.approx([10, 2, 0.1], abs=0.02)
-    assert receptions["flags"].tolist() == [CLOCKED | BACKLOG, CLOCKED, CLOCKED]
+    flags = receptions["flags"].tolist()  # so quiet a stream may hide a step
+    assert flags == [CLOCKED | BACKLOG | YOUNG, CLOCKED | YOUNG, CLOCKED]
 
 
 def test_a_late_connection_does_not_disturb_its_receivers_prompt_one():
@@ -95,7 +96,7 @@ def test_a_late_connection_does_not_disturb_its_receivers_prompt_one():
         prompt.unread, late.unread = heard(second), heard(min(second, 10 + (second - 10) / 2))
         receptions = batcher.cut(Sweep([prompt, late]), START + second).receptions
     assert receptions["receiver"].tolist() == [0, 0]
-    assert (receptions["flags"] % TURN).tolist() == [CLOCKED, CLOCKED | BACKLOG]
+    assert (receptions["flags"] % TURN).tolist() == [CLOCKED, CLOCKED | BACKLOG | YOUNG]
     assert receptions["lag_s"] == pytest.approx([0, 24.5], abs=0.1)
 
 
