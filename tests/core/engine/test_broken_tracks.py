@@ -141,7 +141,9 @@ def test_a_spoof_is_alerted_though_two_others_hold_the_tracks_of_its_address():
     stage = Stage()
     for start_s, place in (0.15, passing_by(40, 30)), (0.3, passing_by(-50, -20)):
         stage.fly(start_s, 40, place, place)
-    stage.fly(20, 40, partial(cruise, north_km=20)).run()
+    for t in np.arange(20, 40, 0.5001):  # or its messages fall exactly on a limit of time
+        stage.send(t, cruise(t, north_km=20), cruise(t))
+    stage.run()
     (alert,) = opened(stage)
     assert alert.issued - T0 < 26
     assert holds_truth(alert)
