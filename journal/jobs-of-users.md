@@ -50,6 +50,11 @@ A map of all flights would draw a disc round each lone receiver. Showing only we
 Compiling everything for `x86-64-v3` at all times would make every cache portable, but would change what a machine with a newer processor runs from a clone. So the wheel's code is a read-only second place to look. It is used only if
 the source's digest, Numba's version and Python's all match, and the processor has those features.
 
+## A volunteer's map
+
+Every version of the learned cells is kept for ever, so a receiver's reach on any day needs no new store. The price is that each answer decodes every receiver's cells. Answers are made one at a time, with a rest of three times as long.
+The list of what it helped to catch is only in the calibrator's memory, and is lost with that.
+
 ## Not built
 
-A volunteer's own map of coverage, with its history. A container file.
+A container file.

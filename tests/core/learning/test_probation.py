@@ -165,6 +165,10 @@ def test_a_receivers_figures_are_those_of_what_it_heard(world, monkeypatch):
     assert 3 < figures.clock_partners < len(listed[0])
     most = max(recollection.of(n, pipeline.model).incidents_helped for n in range(len(listed[0])))
     assert 0 < most <= len({each.aircraft for each in alerts})
+    now, rows = frames["server_time"].max(), range(len(listed[0]))
+    assert not any(recollection.lately_helped(n, now) for n in rows)
+    named = {aircraft for n in rows for _, aircraft in recollection.lately_helped(n, now + 3600)}
+    assert named and named <= {each.aircraft for each in alerts}
 
 
 def test_one_restart_is_not_called_an_unsteady_clock(world, usual):

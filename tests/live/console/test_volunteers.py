@@ -8,11 +8,19 @@ import pytest
 from playwright.async_api import expect
 
 from skywatch.cluster import edits, joining
+from skywatch.cluster.logs import CELLS
+from skywatch.cluster.registry import Change, Owner, Receiver, token_digest, uuid_digest
+from skywatch.core.learning.cells.experience import from_bytes, to_bytes
+from skywatch.core.model.cells import blank_cells
+from skywatch.history.models.parts import cell_arrays
+from skywatch.history.models.versions import NO_VERSION, next_version
 from skywatch.live.gateway import volunteers
 from skywatch.live.ingest.enquiry import NodeState, ReceiverState
 from skywatch.live.learning.enquiry import Dossier
 from tests.live.console.browser import lone, say
 from tests.live.gateway.rig import WAIT_S
+from tests.live.gateway.test_queries import UUID, Api
+from tests.live.gateway.test_reports import MIDNIGHT
 from tests.live.gateway.test_tokens import grant
 
 
@@ -129,3 +137,34 @@ async def test_a_console_whose_token_expires_is_signed_out_with_the_cause(opened
     await grant(rig, "brief", expires=time.time())
     await expect(page.locator("#refusal")).to_have_text("The token has expired.")
     await expect(page.locator("#link")).to_have_text("Not live")
+
+
+async def test_an_owner_sees_its_reach_now_and_on_an_earlier_day(opened):
+    rig, page = opened
+    await rig.edit(Change(receivers={0: Receiver("r0", 60, 25, 30, uuid_digest(UUID))}))
+    await rig.edit(Change(owners={"r0": Owner(token_digest("key"))}))
+    sites, cells = rig.registry.sites(), blank_cells(1)
+    writer, version = await (await rig.store.log(CELLS)).take_over(), NO_VERSION
+    for day, sectors in (1, 6), (3, 12):
+        experience = from_bytes(cells.experience)
+        experience["heard"][0, :sectors] = 4
+        cells.coverage["sight"][0, :sectors], cells.coverage["sight"][0, 0, :9] = 8, 0  # a hill
+        arrays = cell_arrays(sites, cells._replace(experience=to_bytes(experience)))
+        version, entry = next_version(version, arrays, 1, MIDNIGHT + day * 86_400)
+        await writer.append(entry)
+
+    api = await Api.of(rig.gateways[0])
+    assert await api.ask("get", "/v1/receiver/coverage", UUID) == 403
+    assert not (await api.ask("get", "/v1/receiver/coverage", "key", params={"time": MIDNIGHT}))[
+        "coverage"
+    ]
+    reach = (await api.ask("get", "/v1/receiver/coverage", "key"))["coverage"]["reach_km"]
+    hill, clear, *_ = reach["35000"]
+    assert 50 < hill < 150 < reach["10000"][1] < clear < 450 and reach["35000"][12:] == [None] * 12
+
+    await page.goto("/receiver")
+    await page.locator("#uuid").fill("key")
+    await page.get_by_role("button", name="Check").click()
+    await expect(page.locator("#reach-words")).to_contain_text("heard on 12 of 24 bearings")
+    await page.get_by_label("Compare with").fill("2023-11-16")
+    await expect(page.locator("#reach-words p").last).to_contain_text("heard on 6 of 24 bearings")

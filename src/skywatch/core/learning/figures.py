@@ -13,6 +13,7 @@ from skywatch.core.model.model import Model
 _KEPT_S: Final = 30.0
 _KEPT_BYTES: Final = 48 << 20
 _ONE_INCIDENT_S: Final = 1800.0  # a suspect that it hears again after longer counts again
+_MOST_NAMED: Final = 10
 
 
 class Figures(NamedTuple):
@@ -29,6 +30,9 @@ class Recollection:
         self._bytes = 0
         self._since: float | None = None
         self._helped = Counter[int]()
+        self._lately: dict[
+            int, tuple[tuple[float, int], ...]
+        ] = {}  # time and aircraft, by receiver
         self._witnessed: dict[int, float] = {}  # when last, by receiver and aircraft
         self._swept = 0.0
 
@@ -65,13 +69,28 @@ class Recollection:
         range_km = round(farthest_m / 1000, -1) if farthest_m else None  # too rough to place it by
         return Figures(len(aircraft), range_km, clocks, self._helped[row], self._since)
 
+    def lately_helped(self, row: int, now: float) -> list[tuple[float, str]]:
+        """Returns when it first witnessed each of its last few suspects, and their addresses.
+
+        The newest are left out, or a spoofer with a receiver could watch what gives it away.
+        """
+        own = self._lately.get(row, ())
+        return [(time, f"{address:06x}") for time, address in own if time < now - _ONE_INCIDENT_S]
+
     def _count_witnesses(self, samples: Samples, suspect: Array, now: float) -> None:
         messages, copies = samples
         of = np.repeat(np.arange(len(messages)), messages["count"])
         chosen = suspect[of] & (copies["flags"] & HEARSAY == 0)
         receivers = copies["receiver"][chosen].astype(np.int64)
         pairs = set((receivers << 24 | messages["aircraft"][of[chosen]]).tolist())
-        self._helped.update(pair >> 24 for pair in pairs if pair not in self._witnessed)
+        for receiver, aircraft in (
+            divmod(it, 1 << 24) for it in pairs if it not in self._witnessed
+        ):
+            self._helped[receiver] += 1
+            self._lately[receiver] = (
+                (now, aircraft),
+                *self._lately.get(receiver, ())[: _MOST_NAMED - 1],
+            )
         self._witnessed.update(dict.fromkeys(pairs, now))
         if now > self._swept + _ONE_INCIDENT_S / 10:
             oldest, self._swept = now - _ONE_INCIDENT_S, now

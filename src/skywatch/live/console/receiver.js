@@ -3,6 +3,7 @@
 import { Api, secretIn } from "./api.js";
 import { byId, facts, html, km, place, problem, quiet, render, span, utc } from "./dom.js";
 import { issuedFor, keepIssued } from "./issued.js";
+import { ReachMap } from "./reach.js";
 import { copyable, setupLines } from "./setup.js";
 import { showOutcome, SitePicker } from "./site-picker.js";
 
@@ -17,9 +18,11 @@ const USES = {
 let gateways = [];
 fetch("gateways").then(async (answer) => (gateways = await answer.json()));
 
-let secret, picker, shownSite, refresh;
+let secret, picker, reach, shownSite, refresh;
 const ask = (path, options) =>
   new Api(secret, gateways).request(path, { timeoutMs: PATIENCE_MS, final: [403, 429], ...options });
+
+const helpedLine = ({ aircraft, time }) => html("p", {}, `${aircraft.toUpperCase()}, ${utc(time)}`);
 
 function figuresOf(figures) {
   const told = (name, words) => figures[name] != null && words(figures[name]);
@@ -30,6 +33,7 @@ function figuresOf(figures) {
     ["Range", told("range_km", km)],
     ["Clock partners", told("clock_partners", String)],
     ["Uptime", told("uptime_s", span)],
+    ["Lately helped", figures.lately_helped?.length > 0 && figures.lately_helped.map(helpedLine)],
     ["Incidents helped", told("incidents_helped", (count) => `${count}${since}`)],
   ];
 }
@@ -59,9 +63,11 @@ function statusOf(status) {
 
 /** Only the owner's key is shown the site. */
 function showOwners({ site, surveyed, setup }) {
-  byId("site").hidden = byId("setup").hidden = !site;
+  byId("site").hidden = byId("reach").hidden = byId("setup").hidden = !site;
   if (!site) return;
   picker ??= new SitePicker(byId("site"));
+  reach ??= new ReachMap(ask);
+  if (!shownSite) reach.show();
   if (shownSite !== JSON.stringify(site)) picker.show(site); // or it would undo their typing
   shownSite = JSON.stringify(site);
   picker.showSurvey(surveyed);

@@ -1,5 +1,6 @@
 """The gateway's routes, its pages, and the headers that every answer carries."""
 
+import asyncio
 from collections import deque
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from skywatch.live.gateway import (
     joining,
     maps,
     marking,
+    own_coverage,
     picture,
     playback,
     public_map,
@@ -52,6 +54,7 @@ _ROUTED = (
     airspace,
     playback,
     public_map,
+    own_coverage,
     route,
     statistics,
 )
@@ -64,6 +67,7 @@ _READ_QUERIES = {
     interference.interference,
     playback.playback,
     public_map.public_map,
+    own_coverage.coverage,
     spells.joined,
     spells.spells,
     statistics.statistics,
@@ -106,6 +110,7 @@ def make_app(gateway: Gateway) -> web.Application:
     app[route.QUEUE] = Queue(1)
     app[playback.QUEUE] = Queue(1)
     app[playback.REGIONS] = {}
+    app[own_coverage.READING] = asyncio.Lock()
     app[public_map.ANSWERS] = public_map.Answers()
     app[interference.HOURS] = interference.Hours(gateway.node.store, app[maps.MAPS])
     app[area_events.REPORTS] = Queue(1)

@@ -70,7 +70,7 @@ async def join(request: web.Request) -> web.Response:
 
 @routes.post("/v1/receiver/site")
 async def move(request: web.Request) -> web.Response:
-    key, now = await _owners_key(request), request.app[GATEWAY].node.now
+    key, now = await owners_key(request), request.app[GATEWAY].node.now
     site = await parse_body(request, joining.Site)
     await _commit(request, key, lambda registry: joining.move(registry, key, site, now()))
     return json_response(site)
@@ -78,20 +78,20 @@ async def move(request: web.Request) -> web.Response:
 
 @routes.post("/v1/receiver/uuid")
 async def replace_uuid(request: web.Request) -> web.Response:
-    gateway, key, new = request.app[GATEWAY], await _owners_key(request), str(uuid.uuid4())
+    gateway, key, new = request.app[GATEWAY], await owners_key(request), str(uuid.uuid4())
     now = gateway.node.now()
     name = await _commit(request, key, lambda it: joining.replace_uuid(it, key, new, now))
     return json_response({"id": name, "uuid": new, "setup": setup_lines(gateway, name, new)})
 
 
-async def _owners_key(request: web.Request) -> str:
+async def owners_key(request: web.Request) -> str:
     gateway, secret = request.app[GATEWAY], bearer(request)
     await gateway.confirm_registry()
     registry = gateway.node.registry
     if registry.row_owned_by(secret) is not None:
         return secret
     if registry.row_of(secret) is not None or registry.operator_of(secret):
-        raise web.HTTPForbidden(text="only its owner's key changes a receiver")
+        raise web.HTTPForbidden(text="only its owner's key changes a receiver, or shows its place")
     raise unauthorized("no receiver has that key")
 
 

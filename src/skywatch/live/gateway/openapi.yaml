@@ -602,6 +602,25 @@ paths:
           description: The status.
           content: { application/json: { schema: { $ref: "#/components/schemas/Receiver" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/receiver/coverage:
+    get:
+      summary: How far a receiver hears on each bearing, at three altitudes
+      description: The bearer token is its owner's key.
+      parameters:
+        - { name: time, in: query, description: As it was known then., schema: { type: number } }
+      responses:
+        "200":
+          description: A reach is null on a bearing where it has heard no aircraft.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, coverage]
+                properties:
+                  coverage:
+                    type: [object, "null"]
+                    required: [time, lat, lon, bearings_deg, reach_km]
+        default: { $ref: "#/components/responses/Error" }
   /v1/receiver/site:
     post:
       summary: Correct a receiver's site

@@ -143,6 +143,7 @@ def _figures(links: list[ReceiverState], dossier: Dossier, now: float) -> dict[s
         "positions_per_s": max(rates, default=None),
         "uptime_s": max(uptimes_s, default=None),
         **{name: getattr(dossier, name) for name in names},
+        "lately_helped": [{"time": time, "aircraft": name} for time, name in dossier.lately_helped],
     }
 
 

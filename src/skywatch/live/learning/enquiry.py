@@ -20,6 +20,7 @@ class Dossier(msgspec.Struct, frozen=True):
     finding: str | None = None  # of its audition, while it is on probation
     surveyed: tuple[float, float, float] | None = None  # latitude, longitude and radius in metres
     height_m: float | None = None  # as surveyed, if that refutes the listed one
+    lately_helped: list[tuple[float, str]] = []  # when, and which aircraft
 
 
 async def ask_calibrator(bus: Bus, row: int) -> Dossier:

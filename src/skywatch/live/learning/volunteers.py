@@ -53,6 +53,8 @@ class Desk:
                 own = [each for each in [first, *inbox.drain()] if self._is_own(int(each.data))]
                 for message in own[-_ANSWERED_AT_ONCE:]:
                     dossier = await asyncio.to_thread(self._dossier, int(message.data))
+                    helped = self.recollection.lately_helped(int(message.data), self._node.now())
+                    dossier = msgspec.structs.replace(dossier, lately_helped=helped)
                     await bus.publish(message.reply, msgspec.msgpack.encode(dossier))
                 await asyncio.sleep(_RESTS * min(time.monotonic() - began, 0.2))
 

@@ -101,11 +101,10 @@ def _layout(places: Array, admitted: Array) -> tuple[Array, Array, Array]:
     for known, then, layout in _recent_layouts:
         if (known is places or np.array_equal(known, places)) and np.array_equal(then, admitted):
             return layout
-    masts = np.zeros(len(places), MAST)
+    masts = masts_at(places)
     masts["priority"] = _priorities(places)
     _, site = np.unique(_cubes(places, 1), return_inverse=True)
     masts["say"] = 1 / np.maximum(np.bincount(site, admitted), 1)[site]
-    _erect(masts, places)
     order = np.argsort(-masts["priority"])
     order = order[admitted[order]]
     counts = np.zeros(_ROWS * _COLUMNS, np.int64)
@@ -125,6 +124,12 @@ def _priorities(places: Array) -> Array:
     shuffled = np.arange(len(places)) * 2654435761 % (1 << 24)
     priorities: Array = isolation << 24 | shuffled
     return priorities
+
+
+def masts_at(places: Array) -> Array:
+    masts = np.zeros(len(places), MAST)
+    _erect(masts, places)
+    return masts
 
 
 def _cubes(places: Array, size_km: int) -> Array:
