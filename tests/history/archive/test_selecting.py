@@ -268,7 +268,8 @@ def test_an_area_event_has_its_incidents_its_jammed_aircraft_and_what_merged_int
                 encode_step(replace(Step(time, Position(0, []), [], {}, None), **told))
             )
         found = await episodes.find(store, [name], writer.last)
-        assert found == ({"000001-1000"}, [(3, (960, 1130)), (1, (970, 1330))])
+        assert found[:2] == ({"000001-1000"}, [(3, (960, 1130)), (1, (970, 1330))])
+        assert name in found.events
         found = await episodes.find(store, ["000002-1000"], writer.last)
         assert found.spells == [(2, (970, math.inf))]
         with pytest.raises(InputError, match="no incident 000009-1000"):
@@ -324,7 +325,7 @@ def test_an_area_event_has_all_that_merged_into_it_however_old_and_by_however_ma
         4000: end_of(second, 4000),
     }
     spells = [(2, (1970, 4030)), (3, (2970, 4030)), (1, (970, 1130))]
-    assert episode_in(news, second) == ({"000001-1000"}, spells)
+    assert episode_in(news, second)[:2] == ({"000001-1000"}, spells)
     assert episode_in(news, first).spells == [spells[0], spells[2]]
 
 
@@ -383,7 +384,7 @@ def test_a_box_has_the_spells_of_aircraft_that_only_a_track_puts_there(run):
 
 def test_a_time_in_milliseconds_is_refused():
     with pytest.raises(ValueError, match="milliseconds"):
-        _selecting._unix_time("1799150000000")
+        _selecting.unix_time("1799150000000")
     with pytest.raises(msgspec.ValidationError):
         msgspec.convert({"since": 1799150000000}, Window)
 

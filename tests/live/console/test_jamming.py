@@ -75,7 +75,9 @@ async def test_an_event_that_keeps_growing_stays_acknowledged(opened):
     async def drag(degrees, **fields):
         changes = ring(12, "opened", at=lambda at: (at[0] + degrees, at[1]))
         await say(rig, *(replace(each, **fields) for each in changes))
-        await expect(page.locator("article")).to_contain_text(f"{60 * degrees:.0f} NM off")
+        await expect(page.locator("article")).to_contain_text(
+            f"{60 * degrees:.{int(degrees < 0.16)}f} NM off"
+        )
 
     await page.goto("/#token=west")
     await drag(0.1)

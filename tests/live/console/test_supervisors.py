@@ -103,7 +103,7 @@ async def test_the_hand_over_has_what_is_open_what_is_over_and_the_notes(opened)
         lone(3, spoofed_from=now),
     )
     await say(rig, old, new, over, lone(3, "closed", spoofed_from=now, ending="cleared"))
-    await (await Stream.open(rig.gateways[0], "alerts", 3)).next("alert")
+    await (await Stream.open(rig.gateways[0], "alerts", 0)).next("alert", state="closed")
     note = {"incidents": [over.incident], "note": "<b>Crew told</b>"}
     assert (await rig.gateways[0].post("/v1/marks", json=note)).status == 200
     await page.goto("/#token=west&hand-over")

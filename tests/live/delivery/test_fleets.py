@@ -75,6 +75,7 @@ def test_a_fleet_is_sent_every_kind_of_row_of_its_own_aircraft_and_no_other(flee
         "no_fix": [1],
         "tracks": [1],
         "degraded": [0],
+        "belated": [],
     }
     assert routes.verdicts.of("local").tolist() == [1, 5]
     assert routes.verdicts.of("west").tolist() == [2, 5]
