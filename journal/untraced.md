@@ -4,7 +4,7 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 
 | kind | what was seen | where |
 | --- | --- | --- |
-| loss, perhaps the feeder's | 713 frames were written to neither connection, in four gaps of up to 2 s. One build's load dropped 830 of 60 million in every run. 16 recorded rows seemed never to have been sent. | [far apart](failing-over-far-apart.md); [cost by role](cost-by-role.md); [seed 77305](fault-checks.md); the gaps may be [this bug](bugs/both-nodes-close.md) |
+| spare rows | 16 recorded rows seemed never to have been sent. It has not recurred. | [seed 77305](fault-checks.md) |
 | no verdict | One message of 400,000 after all scorers paused, and one of 237,000 in an overloaded `world`. With no fault, one verdict of 4 million never reached its operator, nor one `lost` of 785. | [growth](growth-runs.md); the last two at peak, on an independent simulator |
 | no verdict | A change of engine left 11 runs of repeated bytes short of verdicts, and one pair misordered, in 9 million messages. | [a rolling upgrade](rolling-upgrades.md) at peak |
 | order | Six of 57 million messages were against both orders, and five pairs in other runs. | [far apart](failing-over-far-apart.md); [losing a data centre](losing-a-data-centre.md) |
@@ -18,9 +18,7 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | stop, perhaps | A machine that is added during a rotation may be given the storage password that is about to be refused. | by reading `cli/machines.py`; one run did not show it |
 | several, once each | In four runs with 816,000 messages, bursting feeders and starved scorers: a pair against both orders, an old verdict that stood 0.2 s without `lost`, and a late verdict that broke "sent where heard". Before any fault, repeated bytes had a spare late verdict. | [a build with a smaller pace](bugs/never-catches-up.md#three-other-paces), seeds 4401 and 4402 |
 | order | With repeated stalls of 3 s and 60% counters, all 73 `after_seq` were wrong. | `score`, at 52931e26 and 4e0a4fc5 |
-| false events, perhaps | A jamming event's start was outside every true jam, perhaps as it had merged with a spoof. A gap in coverage opened 22 s after its return. | the last check of the promises, at 4e0a4fc5 |
+| coverage | A gap in coverage opened 22 s after its receivers had returned. | the last check of the promises, at 4e0a4fc5 |
 | late | 28 deliveries took over 5 s, and up to about 6.4 s, around a data centre's freeze. | the same run |
-| misdated | Some times were after the first exported copy, which had probably yet to reach the engine: 25 by up to 5.2 s in a cut, 52 by up to 1.3 s in an overload, and 48 by up to 0.06 s in a surge. | [a lost data centre](bugs/mixed-faults-remain.md) |
-| area events | One of 150 ended while its source was on. In five, most members were not victims. A long one can lapse its mark with no change. A world with 45 unrelated spoofs a minute had one false event. | [simulated sources](spells-and-events.md) |
 | fewer clean | From a cold start with no clocks, the share of `clean` fell from 70.0 to 66.1%. | `no-clocks-untrained`, seed 0, against d751e578 |
-| spells | During an upgrade, 11 jams that went on showed briefly as `unheard`. Spells that begin under the old release may be missing afterwards. | an independent test of upgrades |
+| order | With uneven feeders on three cores and no fault, one pair was against the inferred order of messages. | seed 4105, before [the second sign](two-signs.md) |

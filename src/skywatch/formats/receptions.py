@@ -40,7 +40,7 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     through: float  # the end of a tick of its node
     first_id: int  # ids count up from this: by shard, by receiver, and then in the order sent
     count: int
-    parcels: list[int] | bytes = b""  # see ingest/parcels.py. In `receptions/1`, unrelated bytes.
+    parcels: list[int] | bytes = b""  # see recording/parcels.py. Unrelated in `receptions/1`.
     backlog: bool = False  # older receptions are still to come
 
 
