@@ -148,7 +148,8 @@ async def test_an_owner_sees_its_reach_now_and_on_an_earlier_day(opened):
     for day, sectors in (1, 6), (3, 12):
         experience = from_bytes(cells.experience)
         experience["heard"][0, :sectors] = 4
-        cells.coverage["sight"][0, :sectors], cells.coverage["sight"][0, 0, :9] = 8, 0  # a hill
+        cells.coverage["sight"][0, :sectors, 2:] = 8  # clear down to the horizon
+        cells.coverage["sight"][0, 0, :9] = 0  # a hill
         arrays = cell_arrays(sites, cells._replace(experience=to_bytes(experience)))
         version, entry = next_version(version, arrays, 1, MIDNIGHT + day * 86_400)
         await writer.append(entry)

@@ -1109,6 +1109,14 @@ components:
           type: object
           description: Each is null if it is not known.
           required: [positions_per_s, uptime_s, aircraft, range_km, clock_partners, incidents_helped, counted_since]
+          properties:
+            lately_helped:
+              type: array
+              description: The last few suspects that it witnessed, leaving out the newest.
+              items:
+                type: object
+                required: [time, aircraft]
+                properties: { time: { type: number }, aircraft: { type: string } }
           additionalProperties: { type: [number, "null"] }
         probation:
           type: [object, "null"]
