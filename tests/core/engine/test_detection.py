@@ -237,10 +237,7 @@ def test_frames_from_two_heights_are_no_pair():
     assert [verdict["lat"] for verdict in stage.run()] == [None, None]
 
 
-MAY_ECHO = pytest.mark.xfail(reason="echoes-delay-drags", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("direct", [2**32 - 1, pytest.param(0, marks=MAY_ECHO)])
+@pytest.mark.parametrize("direct", [2**32 - 1, 0])
 def test_a_thinly_heard_drag_off_is_alerted_within_30_s_of_being_750_m_out(direct):
     stage, rng = Stage(), np.random.default_rng(0)
     stage.model.clocks["direct"] = direct

@@ -12,7 +12,7 @@ from tests.support.data import real_data
 BRIDGED = pytest.mark.xfail(reason="dragged-teacher-convicts", strict=True)
 
 
-@pytest.mark.parametrize("seed", [2210, *(pytest.param(n, marks=BRIDGED) for n in (2206, 2256))])
+@pytest.mark.parametrize("seed", [2206, 2210, 2274, pytest.param(2256, marks=BRIDGED)])
 def test_a_cold_start_during_a_drag_convicts_no_honest_aircraft_on_real_timing(seed, tmp_path):
     path = real_data("locards/crowd_30_min.csv")
     sites = read_sensors(path.with_name("sensors.csv")).sites

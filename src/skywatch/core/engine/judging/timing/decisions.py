@@ -11,21 +11,21 @@
 |                          | claim, and the gap is more than echoes and a wrong site explain |
 | a slip, beside an echo   | no clock slips often. Or it holds without any one, and is wide in |
 |                          | message after message, or its ranges meet |
-| echoes at two receivers  | the gap is wider than an echo. Or five agree on another place, and |
-|                          | three would have to be wrong |
+| a dragged teacher's      | it is growing, or is wider than young clocks can have been taught |
 | a seam between clocks    | it grew, is gross, or is very clear; or the sites are proven |
 | a minority's fault       | no more receivers back the claim than contradict it |
 
-A `Drift` needs fewer receivers, since few faults grow. But an echo can, so a drift that two
-receivers could feign must have outgrown one.
+A `Drift` needs fewer receivers, since few faults grow. But an echo can, so whichever of the two
+convicts on a gap that is not gross must also have the `odds` that `least_log_odds` asks.
 """
 
+import math
 from enum import IntEnum
 from statistics import NormalDist
 from typing import NamedTuple
 
 from skywatch.base.jit import inner
-from skywatch.core.engine.judging.reasons import Reason
+from skywatch.core.engine.judging.reasons import Reason, confirms
 from skywatch.core.engine.judging.timing.misfit import GROSS_M
 
 
@@ -42,8 +42,6 @@ class Case(NamedTuple):
     """What a run of messages that contradict their claims has shown."""
 
     gap_m: float  # the widest by which its ranges have lately differed
-    is_beyond_echo: bool  # that gap is more than one echo explains
-    accusers: int  # the fewest ranges that must be wrong if the claim is right; 0 once unfeigned
     is_wide: bool  # it is more than two explain, in message after message
     is_vouched: bool  # clocks that were vouched for since it began contradict the claim
     is_beyond_sites: bool  # and by more than two echoes and a wrong site explain
@@ -58,6 +56,7 @@ class Case(NamedTuple):
     others: int  # and those that have not
     hearers: int  # with a clock or without
     may_be_seam: bool
+    taught_m: float  # the offset that its clocks could have been taught; 0 while its gap grows
     may_be_slip: bool  # one of its clocks slips often
     needs_doubted_site: bool
     is_unfeigned: bool  # it would hold without any three receivers
@@ -67,7 +66,6 @@ class Drift(NamedTuple):
     """What the pairs of clocks that have gradually parted have shown."""
 
     beyond_chi2: float  # by which the error is over the least that is spoofing
-    is_beyond_echo: bool  # some pair has parted by more than an echo explains
     to_feign: int  # the fewest receivers that could have feigned it, up to 3
     clocks: int  # that time the track
     hearers: int
@@ -82,7 +80,10 @@ def _one_in(chance: int) -> float:
 
 # A growing error passes the limit only once, so these odds are short.
 _GROWN_CHI2, _HINTED_CHI2 = _one_in(18), _one_in(4)
+# Echoes that stay meet more aircraft than those that are setting in.
+_GROWN_LOG_ODDS, _STEADY_LOG_ODDS = math.log(10), math.log(30)
 _LEAST_GAP_M = 250.0  # warm air bends a city's clocks by less, in the pattern of a far offset
+_TAUGHT_GAPS = 3.0  # two groups of young clocks can each be out by it, in opposite ways
 _PLAIN_M = 20_000.0  # two clocks seldom both step so far, unseen, just as a track begins
 _BEYOND_SEAM = 2.0  # times decisive
 _FEW_HEARERS = 3  # among more, one liar and one honest clock could outvote the crowd
@@ -111,11 +112,24 @@ def on_drift(drift: Drift, grounds: int) -> int:
         return Reason.NONE.value
     if drift.to_feign > 2:
         return Reason.GROWTH.value if drift.is_unfeigned else Reason.GROWTH_SMALL_CROWD.value
-    if drift.is_overruled or not drift.is_beyond_echo:
+    if drift.is_overruled:
         return Reason.NONE.value
     alone = drift.clocks == 2 and drift.hearers <= _FEW_HEARERS
     enough = drift.to_feign > 1 or alone or (hinted and drift.clocks <= _FEW_HEARERS)
     return Reason.GROWTH_FEW_CLOCKS.value if enough else Reason.NONE.value
+
+
+@inner
+def least_log_odds(reason: int, gap_m: float, grounds: int) -> float:
+    """By how much spoofing must be likelier than faults, for this conviction to stand. May be 0.
+
+    Evidence that `confirms` would hold without any three receivers, so without two faults too.
+    """
+    if not reason or confirms(reason) or grounds >= Grounds.LEAP.value:
+        return 0.0
+    if reason == Reason.GROWTH_FEW_CLOCKS.value or reason == Reason.GROWTH_SMALL_CROWD.value:
+        return _GROWN_LOG_ODDS
+    return _STEADY_LOG_ODDS * (gap_m < GROSS_M)
 
 
 @inner
@@ -128,15 +142,14 @@ def _convicts(case: Case, grounds: int, shared: bool) -> bool:
     gross = case.gap_m > GROSS_M
     contested = case.backers > 0 and (case.is_sudden or (gross and not placed))
     lasted = case.has_lasted_long if shared or contested else case.has_lasted
-    takes_three = case.accusers > 2 or case.is_unfeigned
-    may_be_echoes = not (case.is_beyond_echo or (case.is_located and takes_three))
-    if not lasted or case.is_astray or case.gap_m < _LEAST_GAP_M or may_be_echoes:
+    taught_m = min(_TAUGHT_GAPS * case.taught_m, GROSS_M) * (not case.is_unfeigned)
+    if not lasted or case.is_astray or case.gap_m < max(_LEAST_GAP_M, taught_m):
         return False
     if case.without_any < 1.0:
         few = max(case.others, case.hearers) <= _FEW_HEARERS and not case.may_be_seam
         enough = (few or grounds == Grounds.HINT.value) and not case.backers
         return enough and case.is_wide and case.is_beyond_sites and not case.may_be_slip
-    if case.may_be_slip and not (placed or case.is_wide):
+    if gross and case.may_be_slip and not (placed or case.is_wide):
         return False
     if case.may_be_seam and not case.is_located and case.without_any < _BEYOND_SEAM:
         return False

@@ -23,11 +23,34 @@ ECHO_M = 900.0
 UNTRIED_SITE_M = 40_000.0
 """How far out a site can be, from a direction that no other aircraft has confirmed."""
 
+FAULTS = 3
+"""The kinds that `fault` knows."""
+
+_LATE, _EARLY, _SLIPPED = range(FAULTS)
+_USUAL_ECHO_M, _ECHO_SPREAD_M, _SLIP_SPREAD_M = 600.0, 220.0, 2000.0
+_ECHO_CHANCE, _DIRECT_CHANCE = 1 / 8, 1 / 1000  # on a bearing that may echo, and on any other
+_EARLY_SHARE = 0.2  # of those chances
+_UNMENDED_S, _MOST_SLIPPED = 60.0, 0.25  # a slip, and the bends of the new line after it
 _NOISE_SIGMAS = 3.0
 _OFTEN_HZ = 2.0 / 3600.0
 _ROUGH_M, _MISPLACED_SIGMAS = 170.0, 30.0
 _WRONG_SITE_M = 3000.0  # can pass unnoticed where receivers stand in a chain
 _PROVEN_SITE_M = 300.0  # and this, once the survey has proved it
+
+
+@inner
+def fault(kind: int, clock: Record, east: float, north: float) -> tuple[float, float, float]:
+    """Returns the chance that a range has this fault, and the mean and sigma of what that adds."""
+    if kind == _SLIPPED:
+        return (
+            min(_DIRECT_CHANCE + _UNMENDED_S * clock.slips_hz, _MOST_SLIPPED),
+            0.0,
+            _SLIP_SPREAD_M,
+        )
+    chance = _ECHO_CHANCE if unseen_m(clock, east, north) else _DIRECT_CHANCE
+    if kind == _EARLY:
+        return _EARLY_SHARE * chance, -_USUAL_ECHO_M, _ECHO_SPREAD_M
+    return chance, _USUAL_ECHO_M, _ECHO_SPREAD_M
 
 
 @inner

@@ -9,7 +9,7 @@ from typing import Annotated
 
 from skywatch.base.jit import inner
 from skywatch.base.rows import Float32, Float64, Int32, Row, Rows, UInt32
-from skywatch.core.engine.judging.timing import errors, honest, pairs
+from skywatch.core.engine.judging.timing import honest, pairs
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.doubts import square
 from skywatch.core.engine.judging.timing.pairs import Pair
@@ -33,7 +33,11 @@ class Seat(Row):
     residual_m: Float32  # against the others of that message
     noise_m2: Float32
     lasting_m2: Float32
-    direct: UInt32  # as its clock has it; none if it slips often, since a new line can bend
+    direct: UInt32  # as its clock has them
+    slips_hz: Float32
+    level_m: Float32  # by `level`: its residual as its pairs show it
+    level_m2: Float32  # the variance of that; 0 if they do not
+    weight: Float32  # for `odds` to work in, as is `residual_m` between messages
 
 
 class Growth(Row):
@@ -52,6 +56,7 @@ _LEAST_GROWTH_M, _GROWN_SHARE = 100.0, 0.2
 _GROWN_SIGMAS, _SECONDED_SIGMAS = 3.0, 2.0
 _QUARREL_SIGMAS = 3.0
 _PARTED_M = 300.0
+_SWEEPS = 4
 
 
 @inner
@@ -132,24 +137,24 @@ def witnesses(growth: Growth, time: float) -> tuple[int, int]:
 
 
 @inner
-def is_beyond_echo(growth: Growth, time: float, allowed_m: float) -> bool:
-    """Whether the pair that has parted most has done so beyond any echo, and any declared error."""
-    most_m = echo_m = 0.0
-    for one in range(_SEATS):
-        for two in range(one):
-            pair, a, b = _pair(growth, one, two), growth.seats[one], growth.seats[two]
-            if _counts(pair, time - growth.since):
-                undeclared_m = abs(pair.gap_m) - allowed_m * math.sqrt(_sight(a, b)[2])
-                noise_m = errors.noise_m(a.noise_m2 + b.noise_m2 + a.lasting_m2 + b.lasting_m2)
-                parted_m = min(pairs.grown_m(pair, 0.0), undeclared_m) - noise_m
-                if parted_m > most_m:
-                    most_m, echo_m = parted_m, max(_echo_m(a), _echo_m(b))
-    return most_m > echo_m
-
-
-@inner
-def _echo_m(seat: Seat) -> float:
-    return errors.echo_m(seat, float(seat.east), float(seat.north))
+def level(growth: Growth, time: float) -> None:
+    """Turn the gaps of the pairs into one residual for each seat that they join to the latest."""
+    seats, time_s, latest = growth.seats, time - growth.since, growth.seats[0]
+    for seat in seats:
+        seat.level_m = seat.level_m2 = 0.0
+        latest = seat if seat.receiver and seat.time_s > latest.time_s else latest
+    latest.level_m2 = latest.noise_m2 + latest.lasting_m2
+    for step in range(_SWEEPS * _SEATS):
+        one, weight, sum_m, least_m2 = step % _SEATS, 0.0, 0.0, math.inf
+        for two, other in enumerate(seats):
+            pair = _pair(growth, one, two) if one != two else growth.pairs[0]
+            if one != two and other.level_m2 and pair.messages and time_s - pair.time_s < _COUNTS_S:
+                gap_m, gap_m2 = pairs.predict(pair, time_s, _sight(seats[one], other)[2])
+                sum_m += (other.level_m + (gap_m if one > two else -gap_m)) / gap_m2
+                weight, least_m2 = weight + 1.0 / gap_m2, min(least_m2, gap_m2)
+        if weight:
+            seats[one].level_m = sum_m / weight
+            seats[one].level_m2 = 0.5 * least_m2 + seats[one].lasting_m2
 
 
 @inner
@@ -243,7 +248,7 @@ def _note(
     seat.excused_m_s, seat.residual_m = _excused_m_s(entry, speed, allowed_m), entry.residual_m
     seat.noise_m2 = (1.0 - rg.LASTING_SHARE) * entry.variance_m2
     seat.lasting_m2 = 1.0 / entry.weight - seat.noise_m2
-    seat.direct = 0 if errors.slips_often(entry.clock) else entry.clock.direct
+    seat.direct, seat.slips_hz = entry.clock.direct, entry.clock.slips_hz
 
 
 @inner

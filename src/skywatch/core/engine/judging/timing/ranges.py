@@ -8,7 +8,7 @@ be taken out exactly.
 """
 
 import math
-from typing import Annotated, TypeAlias
+from typing import Annotated, Protocol, TypeAlias
 
 from skywatch.base.cache import prefetch
 from skywatch.base.geo import EQUATOR_RADIUS_M, Point, dot, east_north_up, minus, moved
@@ -53,6 +53,17 @@ class Range(Row):
 
 
 RANGE = dtype_of(Range)
+
+
+class Aimed(Protocol):
+    """What a fit needs of a range."""
+
+    east: float
+    north: float
+    tilt_m: float
+    residual_m: float
+    weight: float
+
 
 Sums: TypeAlias = tuple[float, float, float, float, float, float, float]
 """Information (east-east, east-north, north-north), pull (east, north), chi-square, freedom."""
@@ -257,7 +268,7 @@ def loosen(ranges: Rows[Range], count: int, offset_m: float) -> None:
 
 
 @inner
-def total(ranges: Rows[Range], count: int) -> tuple[Sums, Centre]:
+def total(ranges: Rows[Aimed], count: int) -> tuple[Sums, Centre]:
     weight = east = north = residual_m = tilt_m = 0.0
     for index in range(count):
         entry = ranges[index]

@@ -17,6 +17,7 @@ from skywatch.core.engine.judging.timing import (
     height,
     honest,
     misfit,
+    odds,
     seams,
     truth,
     window,
@@ -119,7 +120,7 @@ def weigh(
     if time - track.growth.parted <= _PARTED_S and not shared:
         dragged = decisions.on_drift(_drift_of(track, near, time), grounds)
     together = _assess(track, disc, near, time)
-    gap = Gap(0.0, False, 0.0)
+    gap = Gap(0.0, 0.0)
     if not contradicts:
         telling = count > 3 or together < window.WAVERING
         misfit.shorten(track.misfit, ranges[:count], step_s, telling)
@@ -130,13 +131,23 @@ def weigh(
             window.back(track.window, ranges, dissent.backers(ranges, count, disc[2]))
     if contradicts and max(together, track.timing_against) >= 1.0:
         case = _case_of(track, claim, place, ranges, count, height_m, gap, grounds)
-        return decisions.on_case(case, grounds, shared) or dragged
+        found = decisions.on_case(case, grounds, shared)
+        return _if_likely(found or dragged, track, gap.metres, grounds, time)
     if contradicts and _awaits_confirming(track):
         accusers, meeting = dissent.accusers(ranges[:count], disc), rg.fits(sums, honest.FREE_M2)
         misfit.note_accusers(track.misfit, count, accusers, count * meeting)
+    dragged = _if_likely(dragged, track, 0.0, grounds, time)
     if dragged:
         truth.locate(track, claim, place, ranges, timed, height_m)
     return dragged
+
+
+@inner
+def _if_likely(reason: int, track: Track, gap_m: float, grounds: int, time: float) -> int:
+    """Returns the `Reason`, unless echoes explain the ranges nearly as well."""
+    least = decisions.least_log_odds(reason, gap_m, grounds)
+    is_likely = not least or odds.of_spoofing(track.growth, time, track.allowed_m) > least
+    return reason if is_likely else Reason.NONE.value
 
 
 @inner
@@ -145,7 +156,6 @@ def _drift_of(track: Track, near: honest.Disc, time: float) -> Drift:
     clocks, to_feign = growth.witnesses(track.growth, time)
     return Drift(
         beyond_chi2=growth.beyond_chi2(track.growth, time, near),
-        is_beyond_echo=growth.is_beyond_echo(track.growth, time, track.allowed_m),
         to_feign=to_feign,
         clocks=clocks,
         hearers=int(track.fingerprint.finding.witnesses),
@@ -183,8 +193,6 @@ def _case_of(
     may_be_seam = misfit.could_be_seam(run) and not doubts.are_proven(ranges, count)
     return Case(
         gap_m=float(run.peak_m),
-        is_beyond_echo=gap.is_beyond_echo,
-        accusers=accusers,
         is_wide=misfit.is_wide(run),
         is_vouched=is_vouched,
         is_beyond_sites=vouched_wide_m > site_m,
@@ -199,6 +207,7 @@ def _case_of(
         others=others,
         hearers=int(track.fingerprint.finding.witnesses),
         may_be_seam=may_be_seam,
+        taught_m=float(track.window.blind_m) * (not track.growing),
         may_be_slip=errors.any_slips_often(ranges[:count]),
         needs_doubted_site=doubtful,
         is_unfeigned=misfit.is_unfeigned(run),
