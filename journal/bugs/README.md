@@ -5,51 +5,41 @@ One file for each: how it showed, its cause, and what was tried.
 ## Open
 
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
-- [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened
 - [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
 - [dragged-teacher-convicts](dragged-teacher-convicts.md): At a cold start, a dragged aircraft teaches the clocks, which then convict an honest one
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [echoes-delay-drags](echoes-delay-drags.md): A thinly heard drag is alerted later, where no bearing is known to be free of echoes
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
-- [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
-- [faint-sources-share-event](faint-sources-share-event.md): Two faint sources that come on together can share an event
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
 - [flicker-missed](flicker-missed.md): Without counters, a spoof that flickers was seldom alerted
 - [flushing-feeds-convict](flushing-feeds-convict.md): Feeds with no counters that are all written every 2 s convict honest aircraft
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
-- [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that restarts waits for an administrator
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
 - [honest-drifts-alerted](honest-drifts-alerted.md): Honest aircraft are alerted as drifting, where clocks are cheap or hearers few
 - [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
-- [jam-in-backlog-unlisted](jam-in-backlog-unlisted.md): A jam that is heard only in a backlog leaves no spell and no event
+- [interrupted-moves-lock-gate](interrupted-moves-lock-gate.md): A move that is interrupted twice can leave the gate shut with every node up
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
 - [mixed-faults-remain](mixed-faults-remain.md): Worlds of mixed faults still break a promise now and then
-- [neighbour-keeps-event-open](neighbour-keeps-event-open.md): A neighbouring source can keep an event open after its own has stopped
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [replay-on-slow-feeds-judged-twice](replay-on-slow-feeds-judged-twice.md): Beside replay attacks, slow feeds with no counters get messages judged twice
-- [rollback-leaves-spells](rollback-leaves-spells.md): Going back to the last release leaves spells open for ever
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for a day is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
-- [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
 - [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
-- [step-in-stall-says-sent](step-in-stall-says-sent.md): A counter that steps during a stall can give a wrong time with the basis `sent`
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
-- [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
-- [unseen-step-passes-for-proof](unseen-step-passes-for-proof.md): Counters that step unseen in a queue can give a false `sent`
 - [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 - [young-zeros-judge-twice](young-zeros-judge-twice.md): At `growth`, two slow feeds gave a message a second `seq`
 
@@ -59,14 +49,21 @@ For each, a test stages two worlds that give the same bytes.
 
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
 - [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
+- [event-lapses-unchanged](event-lapses-unchanged.md): A mark can lapse though its source has not changed
+- [faint-sources-share-event](faint-sources-share-event.md): Two faint sources that come on together can share an event
+- [first-arrival-held-back](first-arrival-held-back.md): A verdict's `time` can be after a first arrival that the engine has not been given
 - [flap-drops-feeders-backlog](flap-drops-feeders-backlog.md): A link that was cut twice lost what its feeders had sent
 - [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
+- [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that has lost power or has another disk waits
 - [guessed-bytes-outvote](guessed-bytes-outvote.md): A feeder that knows a message's bytes beforehand takes its verdict
 - [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
+- [radios-pause-alike](radios-pause-alike.md): Two busy radios that pause alike pass for two feeds in a queue
+- [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
 - [small-source-under-way](small-source-under-way.md): A small source that is never seen to come on gets its event late, or none
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
 - [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
+- [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
 
 ## Cured, or stated in the manual as a limit
 
@@ -97,6 +94,7 @@ For each, a test stages two worlds that give the same bytes.
 - [besieged-coast-loses-clocks](besieged-coast-loses-clocks.md): A thin coast loses its clocks while every aircraft is spoofed
 - [blurred-towns-false-incidents](blurred-towns-false-incidents.md): Where receivers stand in a few towns, sites listed 200 m out opened incidents on honest aircraft
 - [both-nodes-close](both-nodes-close.md): Two nodes could each close one of a feeder's two connections
+- [brief-full-disk-stops-all](brief-full-disk-stops-all.md): With one machine down, five seconds of a full disk on another stopped every verdict
 - [broken-ipv6-stops-feeder](broken-ipv6-stops-feeder.md): `skywatch feed` never connected if a name's first address was silent
 - [busy-twins-exported-twice](busy-twins-exported-twice.md): `export` doubled a busy counterless feed after a pause, a slow takeover or a late redial
 - [calibrator-deaf-after-add](calibrator-deaf-after-add.md): A calibrator that missed `receivers add` never learned again
@@ -128,6 +126,7 @@ For each, a test stages two worlds that give the same bytes.
 - [console-cannot-leave-public-gateway](console-cannot-leave-public-gateway.md): With public certificates, the console could not move to another gateway
 - [console-hides-what-matters](console-hides-what-matters.md): The console drew the eye to the wrong things
 - [console-keeps-old-gateways](console-keeps-old-gateways.md): An open console never learns of new gateways
+- [console-lacks-older-past](console-lacks-older-past.md): The console has no trails from before it opened
 - [console-misdates-last-suspect](console-misdates-last-suspect.md): After a break in its stream, the console misdated the last suspect verdict
 - [console-never-loads-region](console-never-loads-region.md): The console never opened if its region took over 2.5 s to download
 - [copy-exports-the-original](copy-exports-the-original.md): A command for a copy of an `up` folder reached the running original
@@ -174,6 +173,7 @@ For each, a test stages two worlds that give the same bytes.
 - [event-lists-strangers](event-lists-strangers.md): An event's page listed every aircraft with no fix
 - [event-outlasts-its-incidents](event-outlasts-its-incidents.md): An event stayed open after its last incident had closed
 - [event-swallows-older-spoof](event-swallows-older-spoof.md): An event took in an older spoof
+- [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
 - [evidence-crowd-all-fail](evidence-crowd-all-fail.md): Many evidence queries at once all failed, with the wrong cause
 - [evidence-cut-by-delay](evidence-cut-by-delay.md): Delayed verdicts were missing from evidence that said it was complete
 - [evidence-misses-delayed-spoof](evidence-misses-delayed-spoof.md): An incident that opened after a stall had evidence without its spoof
@@ -220,6 +220,7 @@ For each, a test stages two worlds that give the same bytes.
 - [frozen-cluster-doubles](frozen-cluster-doubles.md): After every process was paused, seven receptions were exported twice
 - [frozen-offset-overstated](frozen-offset-overstated.md): A frozen aircraft 2 km out was said to be 30 km or more out
 - [frozen-silent-after-stall](frozen-silent-after-stall.md): An aircraft that froze during a stall got no verdicts for ten minutes
+- [full-disk-blocks-restart](full-disk-blocks-restart.md): While one disk was full, another machine's restart stopped every verdict
 - [full-disk-hangs-remove](full-disk-hangs-remove.md): `machines remove` of a machine with a full disk never ended
 - [full-disk-reshard-stops-verdicts](full-disk-reshard-stops-verdicts.md): With one machine's disk full, `reshard` stopped every verdict
 - [full-disk-stops-feeder](full-disk-stops-feeder.md): A full disk put `skywatch feed` in a crash loop
@@ -262,6 +263,7 @@ For each, a test stages two worlds that give the same bytes.
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
 - [interrupted-encrypt-goes-plain](interrupted-encrypt-goes-plain.md): If the first `backup --encrypt` was interrupted, the next run made a plain backup
 - [jam-hides-lost-coverage](jam-hides-lost-coverage.md): Under a jam or a wide spoof, receivers that fell silent opened no gap
+- [jam-in-backlog-unlisted](jam-in-backlog-unlisted.md): A jam that was heard only in a backlog left no spell and no event
 - [jam-under-way-unseen](jam-under-way-unseen.md): A jam that was under way when listening began opened no event
 - [jammed-aircraft-vanish](jammed-aircraft-vanish.md): Jammed aircraft vanished
 - [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius
@@ -337,6 +339,7 @@ For each, a test stages two worlds that give the same bytes.
 - [nats-fixes-refused](nats-fixes-refused.md): nats-server had mended losses that Skywatch's version still had
 - [near-images-convict](near-images-convict.md): A list of sites that are all a few hundred kilometres out convicts honest aircraft
 - [near-swapped-sites-convict](near-swapped-sites-convict.md): Swapped sites that are only a few hundred kilometres out convict honest aircraft
+- [neighbour-keeps-event-open](neighbour-keeps-event-open.md): A neighbouring source kept an event open after its own had stopped
 - [new-engine-misses-jump](new-engine-misses-jump.md): A jump just as a shard changes engine is missed, if no clocks time it
 - [new-engine-repeats-point](new-engine-repeats-point.md): A change of engine repeated a track point
 - [new-secret-stops-area-events](new-secret-stops-area-events.md): A new secret stopped a webhook's area events
@@ -430,6 +433,8 @@ For each, a test stages two worlds that give the same bytes.
 - [restart-enrols-revoked-uuid](restart-enrols-revoked-uuid.md): A restart of `up` enrolled a revoked UUID again
 - [restart-merges-repeats](restart-merges-repeats.md): After an ingest node restarts, `export` can merge two receptions of the same bytes
 - [restart-opens-false-gap](restart-opens-false-gap.md): A rolling restart opened a false gap over receivers with an empty sky
+- [restart-refuses-feeders](restart-refuses-feeders.md): An ingest node that restarted with no majority took no feeders
+- [rested-copy-outstays-second](rested-copy-outstays-second.md): In a large cluster, a copy could be only in memory for 1.16 s
 - [restore-drops-hubs](restore-drops-hubs.md): `restore` dropped every hub
 - [restore-forgets-withdrawn-uuids](restore-forgets-withdrawn-uuids.md): After a restore, a hub's list could bring back a revoked UUID
 - [restore-ignored-on-used-disks](restore-ignored-on-used-disks.md): A restored cluster that was given the old one's disks discarded the backup
@@ -449,6 +454,7 @@ For each, a test stages two worlds that give the same bytes.
 - [revoked-receiver-recorded-after-pause](revoked-receiver-recorded-after-pause.md): An ingest node that was paused took frames from revoked receivers
 - [revoked-token-works-after-freeze](revoked-token-works-after-freeze.md): A gateway that was paused served a revoked token
 - [revoked-token-works-when-cut-off](revoked-token-works-when-cut-off.md): A gateway that was cut off served a revoked token
+- [rollback-leaves-spells](rollback-leaves-spells.md): Going back to the last release left spells open for ever
 - [rotate-from-copy-strands](rotate-from-copy-strands.md): `credentials rotate` in a copy of a folder stopped half way, with every old key working
 - [rotation-keeps-slipped-authority](rotation-keeps-slipped-authority.md): An authority or password that was slipped in during a rotation outlived it
 - [rotation-shows-partial](rotation-shows-partial.md): Rotating the credentials showed `partial` for a few seconds
@@ -516,6 +522,7 @@ For each, a test stages two worlds that give the same bytes.
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`
 - [status-says-on-time](status-says-on-time.md): A cut from a few feeders, or a long one, showed in no status
+- [step-in-stall-says-sent](step-in-stall-says-sent.md): A counter that steps during a stall can give a wrong time with the basis `sent`
 - [stepped-clock-cuts-machine-off](stepped-clock-cuts-machine-off.md): A clock stepped back to before `init` cut its machine off
 - [stepped-counters-misdate-everyone](stepped-counters-misdate-everyone.md): Counters that step back alike get every verdict dated early
 - [stop-kills-draining-ingest](stop-kills-draining-ingest.md): An orderly stop killed an ingest node that was still reading
@@ -572,6 +579,7 @@ For each, a test stages two worlds that give the same bytes.
 - [unreached-id-blocks-others](unreached-id-blocks-others.md): One operator's unreached id stopped others from resuming
 - [unreached-id-gives-silence](unreached-id-gives-silence.md): An unreached event id gave no verdicts, and said that all was on time
 - [unreached-seq-skips-alerts](unreached-seq-skips-alerts.md): An unreached `seq` was accepted during a storage fault
+- [unseen-step-passes-for-proof](unseen-step-passes-for-proof.md): Counters that step unseen in a queue can give a false `sent`
 - [until-drops-verdicts](until-drops-verdicts.md): `--until` at a segment's edge dropped a tick
 - [unwritable-log-ends-restarts](unwritable-log-ends-restarts.md): Once the supervisor could not write its log, dead nodes stayed dead
 - [up-starts-failed-restore](up-starts-failed-restore.md): `up` started the folder of a `restore` that did not finish
