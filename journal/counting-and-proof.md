@@ -28,7 +28,7 @@ Seeds 8001 to 8200, with 1,840,016 messages. They shaped the rules. From the fou
 
 No row left a message short of what one counter shows. The last row also has other changes to judging. Between the third and fourth rows, the old zeros had left 9 second `seq`s, all in seed 8036.
 
-**On fresh seeds it is not yet exact.** Seeds 20001 to 20600 have 5,551,145 messages. They were run just before the last changes to long laps and to the zeros. [What is left](bugs/mixed-faults-remain.md) is mostly steps.
+**On fresh seeds it was not yet exact,** which [one-sided proofs](one-sided-proofs.md) took up. Seeds 20001 to 20600 have 5,551,145 messages. They were run just before the last changes to long laps and to the zeros. [What is left](bugs/mixed-faults-remain.md) is mostly steps.
 
 | counters (worlds) | short | second `seq` | spare | order | against a counter | wrong `after_seq` | false `sent` |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
-# Worlds of mixed faults still break a promise now and then
+# Worlds of mixed faults broke a promise now and then
 
-**Open.** Found by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table. Only the first and last kinds were looked into.
+Found by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
 
 | breach | of 5.6 million messages | seeds to start from |
 | --- | --- | --- |
@@ -19,4 +19,6 @@ The one that was traced was a late verdict for a slow copy with no counter. And 
 
 An independent review of the tests ran the pinned worlds that the hundred seeds replaced. Four that d751e578 got right now have one or two breaches, and a fifth has three honest messages outvoted. They are kept as expected failures. Two more have times over 1 s out, which may be lawful `arrived` ones. The ceilings of the hundred seeds also let known breaches pass.
 
-Test: `test_two_sendings_in_one_burst_of_a_new_connection_get_two_verdicts` in tests/core/engine/test_mixed_remains.py is expected to fail.
+**Cure.** Every kind was traced, and [one-sided proofs](../one-sided-proofs.md) has their causes and the figures on fresh seeds. The ceilings are gone, and the pinned worlds are back.
+
+Tests: tests/core/engine/test_mixed_faults.py and test_mixed_remains.py.

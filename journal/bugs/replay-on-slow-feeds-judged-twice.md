@@ -1,6 +1,6 @@
 # Beside replay attacks, slow feeds with no counters get messages judged twice
 
-**Open.** Found by an independent test in `score`: 68 messages were judged twice, where 63459941 had 1. Unjudged ones fell from 558 to 1, and in one world of eight receivers alerts fell from 4 to 2.
+**Limit.** A slow copy with no counter gets a late verdict, and never a `seq`, once its aircraft has flown a lap. Found by an independent test in `score`: 68 messages were judged twice, where 63459941 had 1. Unjudged ones fell from 558 to 1, and in one world of eight receivers alerts fell from 4 to 2.
 
 **How it shows.** We drew 80 worlds of 8 to 30 receivers, most with no counters and most of them slow. From 55 s on, half the aircraft send their last 20 to 100 messages again and again. Of 339,721 messages:
 
@@ -21,7 +21,6 @@ The interface allows the spare verdicts on repeated bytes. We did not trace the 
 The fourth cured 9, and left 704 more frames short of a verdict, nearly all where feeders redial: a connection then seldom lasts for two laps. Neither is in the product.
 Untried: counting laps by receiver, across its redials.
 
-Test: `test_beside_replays_slow_feeds_with_no_counters_get_nothing_judged_twice` in tests/core/engine/test_mixed_faults.py is expected to fail.
-
 **With [counting and proof](../counting-and-proof.md),** such a copy gets a late verdict and no second `seq`, and only a count begins a span. The spare late verdict is what the promise of one every 2 s asks for in the other world:
-`test_a_copy_that_is_one_lap_late_is_judged_as_the_lap_that_it_may_be` stages both. The expected failure still asks for none.
+`test_a_copy_that_is_one_lap_late_is_judged_as_the_lap_that_it_may_be` stages both. That is safe in both, since the interface allows as many verdicts as copies.
+The old test asked for none, and so for silence in the other world. Its successor in tests/core/engine/test_mixed_faults.py holds the same world to every promise, and allows spare verdicts only on aircraft whose laps a source has counted.

@@ -13,9 +13,9 @@ Keeping [two transmitters](two-transmitters-out-of-order.md) in order has since 
 
 In most of a later sample, one receiver had brought both messages, in the wrong order, which TCP cannot do. With a counter, that reads like a step back of a second.
 
-Untried: learning which feeds reorder their frames, and believing their counters. Or ordering such a pair by the same signs that later make one of them late.
+Untried: learning which feeds reorder their frames, and believing their counters.
 
-Test: `test_few_messages_are_late_when_each_copy_is_delayed_separately` in tests/core/engine/test_late.py, an expected failure.
+Test: `test_a_new_well_heard_crowd_whose_copies_are_delayed_separately_numbers_all_but_1_in_1000` in tests/core/engine/test_late.py, an expected failure.
 
 ## Weaker proofs
 
@@ -31,3 +31,8 @@ Late verdicts in four worlds of 40 s from a cold start, of about 4,300 messages 
 
 All four together passed the first test, but misordered two messages of mixed seed 1027 and a staged step. A late verdict is the safer error.
 With no counters the same worlds have 63, 130, 24 and 49. The last also has 83 against both orders, and more verdicts than messages. In a like world those were second verdicts on one message.
+
+## Places ahead of a young track
+
+Two messages that are both ahead of their track are now ordered by place, as they already were on a steady one. That is the sign which would have made one of them late.
+The staged sky with no counters fell from 12 late verdicts to 6, of 2,400, and its test passes. All six are in a track's first 3 s. The cold start with counters is still expected to fail.

@@ -1,6 +1,6 @@
 # A slower second path puts messages against both orders
 
-**Open.** That is so only for receivers with no counter. Found by an [independent check](../fault-checks.md#an-independent-check-of-4215cf8f), in which a fifth of the receivers had a second connection that was 0.3 to 1.4 s slower than their first.
+**Limit**, for a steady feed with no counter whose earlier copy is in a stalled log. Found by an [independent check](../fault-checks.md#an-independent-check-of-4215cf8f), in which a fifth of the receivers had a second connection that was 0.3 to 1.4 s slower than their first.
 Of 229,856 messages, 22 were numbered against both orders, and nine repeats had a third `seq`. All came while a first connection's node was cut off, frozen or down, and all had a hearer with a slower path.
 Just after one repair, an aircraft's messages were dated 0.7 s early, and one had a wrong `after_seq`. Another run had 14 spare verdicts, and two receptions of repeats were exported twice.
 
@@ -65,11 +65,17 @@ On one fresh seed, 977, with 29,787 messages a row and no counters. Each cell is
 At first the doubt held however far behind the place was. No test that ran noticed, but a staged jump back of 5 to 30 km, heard by unsure feeds with no counters, was alerted after 4.3 s
 and not 3.8 s, or after 6.3 s if a sure feed heard every third message. With the limit, 36 staged jumps back gave the same alerts, at the same times, as before.
 
-Tests: tests/core/engine/test_late_starts.py, where the open case is an expected failure.
+Tests: tests/core/engine/test_late_starts.py.
 
 **A slow fix.** That test's last pair had nearly one place, so place said nothing. But the second came 0.17 s after the first, which no transponder does. Such a message from a new path is now late.
 Going by the order in a shared stream was tried first, and failed: the numbered message held no copy from that stream.
-Fresh seeds 978 to 980 still have one against both orders at each of 0.7 and 1.4 s, in 93,986 messages. They are untraced, and one is now the expected failure.
+Fresh seeds 978 to 980 still have one against both orders at each of 0.7 and 1.4 s, in 93,986 messages.
 
 **With [counting and proof](../counting-and-proof.md),** nothing changes here: such a message keeps its order of arrival, and the copy that would belie it is in a stalled log.
 Asking every message from a new path to prove its order left this test's pair, and made a frozen aircraft on a jittery feed late for good.
+
+**Last cure.** In seed 980, a slow fix gave no place, and the slower path's copy came 0.44 s after the next message. A message with no counter and no shown order is now late if its feed's delay is unsure and it came within 1.5 s of the last.
+That does not apply if the same connection brought the last, so no aircraft stays late. A new path, a feed that is behind and one that is not learned yet all count as unsure.
+
+**The limit.** A feed that seems steady can have just become slower. Until the stalled log comes, its copy is the same as a prompt copy of the next message, and making all those late would break the promise of 99.9%.
+`test_a_copy_with_no_counter_whose_twin_is_in_a_stalled_log_is_late_unless_its_feed_is_steady` in test_order.py stages both. The benchmark counts these apart, as `order, held back`.

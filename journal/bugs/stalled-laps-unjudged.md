@@ -1,6 +1,6 @@
 # Laps of a looping claim get no verdict, if they wait at a paused ingest node
 
-**Open.** That is so only for a lap of over 720 copies that no prompt counter hears again. Found by an independent test of the engine's latest changes, on 65073f0. It breaks the promise that equal bytes get as many verdicts as one counter shows sendings.
+**Open.** That is so only for a first repeat after over 720 copies that a backlog alone brings, from a receiver that missed the last numbered message. Found by an independent test of the engine's latest changes, on 65073f0. It breaks the promise that equal bytes get as many verdicts as one counter shows sendings.
 
 Twenty aircraft are spoofed onto circles of 10 s. All 14 receivers have counters, hear 45% of the messages, and feed one node, which is paused for 25 s. 21 verdicts were short of what one receiver had shown.
 With `--control`, which pauses nothing, none was. On 6401dd8, 4 were. In `score`, sendings with no verdict rose from 75, on 56a4659 and 6401dd8, to 156.
@@ -32,3 +32,7 @@ The run above was `tests/finds/record/stalled-laps-unjudged.py`, as of 11b6a3e0.
 **Sixth fix.** With [counting and proof](../counting-and-proof.md), marks are kept for 720 copies and 16 hearers a message, and one prompt counter shows a lap that is longer than that.
 The undated receiver that has missed a lap is a limit, with its two worlds in test_recurrence.py. What is open is `test_so_it_does_in_a_backlog_that_nothing_dates` in test_returning.py.
 Only memory cures it: ten minutes of marks would take 960 MB at peak, where the ring takes 104 MB.
+
+**Seventh fix.** The ring now knows what it has forgotten. Past that, a counter is believed if it follows its own copy of the last numbered message, on any connection. That test passes.
+Believing a backlog's zero as well passed it too, but a step forward then passed for a lap: one world with sick clocks and a frozen node had 584 verdicts held too long, as spare ones on old messages.
+What is left is `test_so_it_does_if_that_receiver_missed_the_last_numbered_message`, which is expected to fail. It is no limit, since the bytes show the lap to anyone who remembers them all.

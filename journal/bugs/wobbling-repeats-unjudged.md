@@ -1,6 +1,6 @@
 # With no counters, bytes that come back with others in between are short of a verdict
 
-**Open.** Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
+**Limit**, until some source has counted a repeat of that aircraft. Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
 
 Forty aircraft hover, and their fixes wobble by 6 m. Each of 14 receivers with no counter hears half of the messages. Of 9,159 messages, two runs were 8 and 7 verdicts short.
 None was when the fixes stood still, or when the receivers had counters. Frozen or hovering aircraft whose altitude flickers by one step were 12 short in a world of 32,580 messages.
@@ -24,8 +24,12 @@ A slow feed's copy of a flight that goes on is never at such a place. See [count
 
 Tests: tests/core/engine/test_recurrence.py, and test_returning.py for the slow feeds.
 
-**Still open.** With no fault, 7 copies in a thinly heard world with no counters (seed 401) lack even the verdict every 2 s. They are untraced. That world is an expected failure in test_recurrence.py.
+**After that,** with no fault, 7 copies in a thinly heard world with no counters (seed 401) lacked even the verdict every 2 s.
 [Counting every hearer](../remembering-hearers.md#counting-every-hearer) did not cure it.
 
 **With [counting and proof](../counting-and-proof.md),** the third fix is gone. Until some connection has brought a lap twice, a new hearer's repeat gets no verdict, since its slow copy would be the same.
-`test_with_no_counters_a_first_repeat_that_only_a_new_hearer_brings_gets_no_verdict` stages both worlds. We have not shown that every case in seed 401 is of that kind, so its test is still expected to fail.
+`test_with_no_counters_a_first_repeat_that_only_a_new_hearer_brings_gets_no_verdict` stages both worlds.
+
+**Traced.** Of the four copies that were left in seed 401, three came before any source had counted a repeat, and one came 8 s after the last count. One count now opens [the rule of 2 s](../one-sided-proofs.md) for all
+that aircraft's bytes, until 10 s later. The test checks from the world's truth that every copy which still lacks a verdict is of the first kind.
+No answer is safe in both worlds. A verdict for each such copy would judge nearly every message twice wherever a feed with no counter is seconds behind.

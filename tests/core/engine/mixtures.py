@@ -203,7 +203,10 @@ def run(mixture, world=None):
     """Returns a database of what was sent, heard and judged, which `WRONG` can be asked of."""
     world = world or world_of(mixture)
     batches = batches_of(world, mixture)
-    db = as_tables(world, batches, [*outcomes_of(mixture, world, batches)])
+    return with_dates(as_tables(world, batches, [*outcomes_of(mixture, world, batches)]), world)
+
+
+def with_dates(db, world):
     db.register("frame_rows", table(world.frames[["id", "server_time"]]))
     db.execute(DATED.format(frames=len(world.frames)))
     return db
@@ -278,14 +281,19 @@ AMBIGUOUS = """counterless and (
     or bytes[3:8] in (select bytes[3:8] from counts where sent > 1)
 )"""
 """Bytes of which a copy has no counter, and may be of a repeat for all that it shows."""
+MISORDERED = """
+    select distinct a.id from paired a join paired b using (aircraft)
+    where a.seq > b.seq and b.sent > a.sent and b.seen >= a.seen + 0.1
+    and {} (a.seen_given > a.issued and not exists (
+        from copies c where c.bytes = a.bytes and clock > 0 and c.given <= a.issued
+    ))"""
+"""A copy is *held back* if it was first, but still in a stalled log while no counter had come."""
 WRONG = {
     "short": BREACHES["no verdict"],
     "second seq": "from counts where numbered > sent and (sent = 1 or not counterless)",
     "spare": f"from counts where judged > if({AMBIGUOUS}, copies, sent)",
     "2 s unjudged": "from silent where not unshown",
-    "order": "select distinct a from ({}\n) t(a, b)".format(
-        BREACHES["after a message that was both sent and seen later"]
-    ),
+    "order": MISORDERED.format("not"),
     "by counter": BREACHES["a seq against one connection's counter"],
     "after_seq": f"select distinct id from ({BREACHES['a wrong after_seq']})",
     "seq skipped": BREACHES["a seq skipped or used twice"],
@@ -303,6 +311,7 @@ WRONG = {
 }
 """Each finds the breaches of one promise. Whatever its basis, no `time` may be `early`."""
 COSTS = {
+    "order, held back": MISORDERED.format(""),
     "2 s, unshown": "from silent where unshown",
     "uncounted twice": f"from counts where sent = 1 and judged > 1 and {AMBIGUOUS}",
     "unjudged repeats": "select unnest(range(judged, sent)) from counts",

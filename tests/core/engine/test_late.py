@@ -316,7 +316,6 @@ def test_a_new_well_heard_crowd_whose_copies_are_delayed_separately_numbers_all_
     assert np.concatenate([outcome.verdicts["late"] for outcome in outcomes]).mean() <= 0.001
 
 
-@pytest.mark.xfail(reason="separate-delays-are-late", strict=True)
 def test_few_messages_are_late_when_each_copy_is_delayed_separately():
     stage, rng = Stage(), np.random.default_rng(0)
     stage.model.radios[["delay_s", "delay_spread_s"]] = 0.75, 0.43

@@ -4,9 +4,34 @@ import pytest
 
 from tests.core.engine.mixtures import COSTS, WRONG, Mixture, count, draw
 
+
+def unstepped(seed):
+    return draw(seed)._replace(step_share=0.0)
+
+
 SCENES = {
+    "loops heard late": unstepped(11),
+    "never prompt": unstepped(38),
+    "loops and a failover": unstepped(209),
+    "frozen claims on slow feeds with no counters": unstepped(308),
+    "slow feeds after a failover": draw(365),
+    "every counter steps back": draw(385),
+    "laps whose first was late": draw(393),
+    "half step back, with second paths": draw(395),
+    "a seq by arrival": draw(431),
+    "never prompt, all step": draw(1056),
+    "a queue is no share in a step": draw(4016),
+    "some intakes miss the step": draw(1188),
+    "old first frames": draw(1016),
+    "a zero dates the second copy": draw(1180),
+    "old messages are outvoted": draw(1106),
+    "a queued message beside a copy with no counter": draw(40179),
+    "a next message with no place": draw(40229),
+    "a lap that only queues count": draw(40222),
+    "a queued copy of the last message's earlier lap": draw(40462),
+    "a queued crowd behind one prompt feed": draw(32053),
     "two sendings in one burst": draw(20089),
-    "a burst on a new connection": draw(24)._replace(step_share=0.0),
+    "a burst on a new connection": unstepped(24),
     "a counter against a place": draw(20530),
     "counters that step together": draw(1017),
     "a late time that a common step belies": draw(1127),
@@ -29,6 +54,9 @@ def test_second_paths_in_a_loop_keep_each_counters_order():
     assert not any(count(draw(317), {"by counter": WRONG["by counter"]}).values())
 
 
-def test_batching_feeds_outvote_no_honest_message():
-    batching = Mixture(103, "none", 0.3, 20.0, 0.5, "some missing", "frozen", False, False)
-    assert not any(count(batching, {"outvoted": COSTS["outvoted"]}).values())
+BATCHING = Mixture(103, "none", 0.3, 20.0, 0.5, "some missing", "frozen", False, False)
+
+
+@pytest.mark.parametrize("mixture", [BATCHING, draw(1047)], ids=["some counters", "none"])
+def test_rough_times_outvote_no_honest_message(mixture):
+    assert not any(count(mixture, {"outvoted": COSTS["outvoted"]}).values())

@@ -21,6 +21,7 @@ from tests.core.engine.stage import (
     late,
     passing_by,
 )
+from tests.core.engine.test_repeats import assert_alike
 
 
 def test_each_message_gets_one_seq_and_is_judged_at_once():
@@ -445,3 +446,42 @@ TWO_QUEUED = {"by": [0, 1], "late_s": 30}
 def test_a_time_is_that_of_sending_only_if_a_zero_and_a_second_sign_give_it(how, time, basis):
     (verdict,) = Stage().fly(10, 10.5, **{"by": [0]} | how).run()
     assert (round(verdict["time"] - T0), verdict["time_basis"]) == (time, basis)
+
+
+@pytest.mark.parametrize(("spread_s", "seq"), [(0.02, 22), (np.inf, None)], ids=["steady", "new"])
+def test_a_copy_with_no_counter_whose_twin_is_in_a_stalled_log_is_late_unless_its_feed_is_steady(
+    spread_s, seq
+):
+    """A limit. Until that log comes, a prompt copy of the next message is the same."""
+
+    def world(sent_s):
+        stage, place = Stage(), cruise(0, north_km=0.02)
+        for t in np.arange(0, 10.5, 0.5):
+            stage.send(t, cruise(t / 100), cruise(0), range(3), alt_m=10_000 + 10 * t)
+        stage.model.radios["delay_spread_s"][7] = spread_s
+        stage.send(sent_s, place, place, [7], odd=1, late_s=10.5 - sent_s, clocked=False)
+        stage._rows[-1] = (*stage._rows[-1][:2], 0, *stage._rows[-1][3:])
+        return stage
+
+    slow, prompt = world(9.7), world(10.5)
+    assert_alike(slow, prompt)
+    assert slow.run()[-1]["seq"] == seq
+
+
+@pytest.mark.parametrize("lag_s", [0, 8], ids=["prompt", "queued"])
+@pytest.mark.parametrize("step_s", [0.45, 1, 4])
+@pytest.mark.parametrize("stepped_first", [True, False])
+def test_counters_that_step_back_alike_give_no_second_seq(lag_s, step_s, stepped_first):
+    stage = Stage().fly(0, 10).fly(10, 20, lambda t: cruise(10))
+    for t in np.arange(20, 40, 5):
+        for stepped in True, False:
+            stage.clock_errors_s[:] = -step_s * stepped
+            by, late_s = (
+                range(4 * stepped, 4 * stepped + 4),
+                lag_s + 0.1 * (stepped ^ stepped_first),
+            )
+            stage.send(t, cruise(10), cruise(t), by, odd=0, late_s=late_s)
+            stage._rows[-4:] = [
+                (*row[:6], row[6] + step_s * stepped, *row[7:]) for row in stage._rows[-4:]
+            ]  # intake takes the step for lag
+    assert len(first(stage.run())) <= 44

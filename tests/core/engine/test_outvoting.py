@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.model.radios import RadioState
-from tests.core.engine.stage import T0, Stage, cruise, first, kinds
+from tests.core.engine.stage import T0, Stage, bodies, cruise, first, kinds
 from tests.core.engine.test_repeats import assert_alike, judged, without_counters
 
 CROWD, LIARS = range(6), [6, 7]
@@ -153,6 +153,26 @@ def test_a_feeder_that_is_ahead_of_a_crowd_with_no_counters_gets_no_second_seq_a
         slow.send(t - 6.2, cruise(t), cruise(t), [7] * int(t >= 10), **how)
     assert_alike(without_counters(guessed), without_counters(slow))
     assert set(judged(guessed.run()).values()) == {1} and not guessed.incidents
+
+
+@pytest.mark.parametrize("aside", [True, False], ids=["set aside", "off the track"])
+def test_a_true_message_that_one_feeder_alone_brings_is_judged_as_if_it_were_invented(aside):
+    """A limit. Its verdict claims nothing, and it changes nothing."""
+
+    def world(invented):
+        stage = Stage().fly(0, 10, by=CROWD, clocked=False)
+        claim = cruise(10, north_km=0 if aside else 3)
+        stage.model.radios["state"][7] = RadioState.UNCORROBORATED * aside
+        stage.send(10, claim, cruise(10) if invented else claim, [7], clocked=False)
+        return without_counters(stage.fly(10.5, 20, by=CROWD, clocked=False))
+
+    honest, invented = world(False), world(True)
+    assert_alike(honest, invented)
+    verdicts = first(honest.run())
+    assert bodies(verdicts) == honest.frames and not honest.incidents
+    assert [(v["seq"], v["verdict"]) for v in verdicts if v["outvoted"]] == [
+        (21, "insufficient_coverage")
+    ]
 
 
 def test_two_against_two_without_clocks_may_be_a_hidden_jump_or_an_invented_one():

@@ -208,3 +208,12 @@ def test_one_counter_shows_a_lap_that_is_longer_than_its_marks_last(lap_s, first
 def test_so_it_does_in_a_backlog_that_nothing_dates():
     stage = replayed(100, range(8), late_s=20, clocked=False, flags=BACKLOG, connection=1)
     assert judged(stage.run()) == Counter(stage.frames)
+
+
+@pytest.mark.xfail(reason="stalled-laps-unjudged", strict=True, raises=AssertionError)
+def test_so_it_does_if_that_receiver_missed_the_last_numbered_message():
+    stage = Stage().fly(0, 50).fly(50, 100, by=range(1, 8))
+    for t in np.arange(0, 5, 0.5):
+        how = {"late_s": 20, "clocked": False, "flags": BACKLOG, "odd": int(2 * t) % 2}
+        stage.send(100 + t, cruise(t), cruise(t), [0], **how)
+    assert judged(stage.run()) == Counter(stage.frames)

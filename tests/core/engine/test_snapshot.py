@@ -263,6 +263,16 @@ def test_a_repeat_that_only_a_counter_shows_has_one_verdict_over_a_change_of_eng
     assert sum(not v["revision"] for v in verdicts) == len(stage.frames)
 
 
+def test_the_state_of_an_aircraft_stays_small(stage):
+    engine, start = Engine(), Progress(0.0, 0.0, {}, 0, Bookmark(0, 0))
+    empty = len(encode_checkpoint(Checkpoint(0, start, engine.snapshot(), joined([]))))
+    run(engine, stage, 0, 25)
+    snapshot = engine.snapshot()
+    saved = len(encode_checkpoint(Checkpoint(0, start, snapshot, joined([])))) - empty
+    held = sum(each.nbytes for each in snapshot[1:])
+    assert empty < 12_000 and saved < 12 * 5_500 and held < 12 * 19_000
+
+
 @pytest.mark.parametrize("count", [0, 1, 200_000])
 def test_a_checkpoint_keeps_every_current_memo_in_a_few_bytes(count):
     random, kept = np.random.default_rng(count), np.zeros(count, memos.MEMO)

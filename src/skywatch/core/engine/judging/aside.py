@@ -90,13 +90,14 @@ def _waits_until(message: Message) -> float:
 
 @inner
 def _passes_any(sky: Sky, message: Message, others: Array) -> bool:
-    """Whether one of these is still to be numbered, and may have been sent and seen before it."""
+    """Whether one of these is still to be numbered, and was or may have been sent before it."""
     for index in others:
         other = sky.messages[index]
         waiting = not other.judged and other.role in (Role.IN_LINE.value, Role.CONTESTED.value)
         sooner = precedence.first_arrival(other) + precedence.TOGETHER_S <= message.first_seen
         shown = proofs.until(message) + precedence.AT_ONCE_S < other.earliest
-        if waiting and sooner and not shown:
+        sooner = sooner and not shown
+        if waiting and (sooner or precedence.shown_order(other, message, sky.copies) > 0):
             return True
     return False
 

@@ -103,8 +103,6 @@ def fix_time(sky: Sky, aircraft: Aircraft, message: Message, open_: Array) -> No
     """Make the time of the next message in order agree with that order, and settle its basis."""
     claim, placed = message.claim, aircraft.last_time + message.lead_s
     sure = aircraft.last_timed
-    if message.prompt_counters and claim.time < message.earliest - proofs.APART_S:
-        claim.time = min(message.earliest, message.first_seen)  # a feed's delay has just ended
     timed = proofs.bears_out(message, placed, sure)
     misdated = message.clocked or message.footing == Footing.BEHIND.value
     misdated &= claim.time < aircraft.last_time - _SOONER_S

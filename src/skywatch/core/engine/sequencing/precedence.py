@@ -109,6 +109,8 @@ def shown_order(message: Message, other: Message, copies: Rows[Copy]) -> int:
         return by_place
     # Two transmitters in formation share one track, and a young track can seem to run backwards.
     telling = (message.corroborated and other.corroborated) or (message.steady and other.steady)
+    ahead = message.lead_s > _FAR_S and other.lead_s > _FAR_S
+    telling |= ahead and max(message.blur_s, other.blur_s) < ROUGH_S
     telling &= max(message.spread_s, other.spread_s) < UNKNOWN_SPREAD_S
     far = abs(placed_s) > (_FAR_S if telling else _LATENCY_S)
     guessed = min(message.footing, other.footing) == Footing.BEHIND.value
@@ -153,9 +155,7 @@ def is_overtaken(aircraft: Aircraft, message: Message, order: int, now: float) -
     if _follows_all(aircraft, message):
         return False
     if order > 0:  # but the last message may be out of order, or guessed times have bent its track
-        bent = order == _BY_PLACE and (
-            is_led_by_slow_feeds(aircraft, aircraft.last_time) or not message.steady
-        )
+        bent = order == _BY_PLACE and is_led_by_slow_feeds(aircraft, aircraft.last_time)
         seen = aircraft.latest_seen if bent else aircraft.unordered_seen
         return message.first_seen + TOGETHER_S <= seen
     steady = _seems_next(aircraft, message)
@@ -253,10 +253,11 @@ def note_further_copy(aircraft: Aircraft, reception: Record) -> None:
 
 @inner
 def _brought_the_last(aircraft: Aircraft, message: Message) -> bool:
-    """Whether its first copy's connection also brought the last numbered message."""
+    """Whether its first copy's connection had already brought the last numbered message."""
     stream, brought = (message.stamp.receiver, message.stamp.connection), False
     for last in aircraft.last_copies[: aircraft.last_count]:
-        brought |= (last.receiver, last.connection) == stream
+        sooner = last.heard + last.lag_s < message.first_seen + _ONE_SWEEP_S
+        brought |= sooner and (last.receiver, last.connection) == stream
     return brought
 
 
@@ -266,14 +267,19 @@ def _seems_next(aircraft: Aircraft, message: Message) -> bool:
     spread_s = message.spread_s + aircraft.last_spread_s
     later = message.claim.time > aircraft.last_time + _CLEAR_S + 4.0 * spread_s
     stepped = message.clocked and not message.counters
-    return later and spread_s < SURE_S and message.prompt and not stepped
+    return later and spread_s < SURE_S and _is_live(message) and not stepped
 
 
 @inner
 def _is_the_crowds(message: Message) -> bool:
-    return (
-        message.third != NONE and message.prompt and message.clocked and message.spread_s < ROUGH_S
-    )
+    sure = message.clocked and message.spread_s < ROUGH_S
+    return message.third != NONE and sure and _is_live(message)
+
+
+@inner
+def _is_live(message: Message) -> bool:
+    """Whether it has waited in no queue. A copy with no counter cannot show that by itself."""
+    return message.prompt and message.first_seen < message.claim.time + SETTLE_S
 
 
 @inner

@@ -100,14 +100,11 @@ def after_seq(gap: Gap, aircraft: Aircraft, message: Message) -> int:
     among messages whose order was shown. Outvoted ones may have taken seqs in the gap."""
     time, after = message.claim.time, NONE
     young = message.earliest != message.since and proofs.is_proven(message)
-    if (
-        message.timed
-        and gap.after != NONE
-        and not young
-        and aircraft.unproven_until < time - _LEAST_APART_S
-    ):
+    among_proven = aircraft.unproven_until < time - _LEAST_APART_S
+    if message.timed and among_proven and gap.after != NONE and not young:
         after = _by_time(gap.entries, time)
     agreed = abs(gap.placed - time) < _ROOM_S and gap.on_path
+    agreed &= gap.beside == gap.after or among_proven  # else the next has no place to compare with
     agreed = agreed and time < gap.entries[gap.after].time + _LEAST_APART_S
     steady = message.timed or message.unbroken or (message.prompt and message.spread_s < SURE_S)
     if agreed and steady and aircraft.unordered_at < time:

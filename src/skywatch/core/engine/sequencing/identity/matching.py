@@ -96,7 +96,7 @@ def _is_further_copy(aircraft: Aircraft, arrival: Arrival, tick: Tick, work: Wor
             if code or lap or _may_be_of_another(aircraft, arrival, entry.time, until, tick):
                 return False
             hearers.add(aircraft, key, reception, counter)
-    if entry.seq and entry.seq == aircraft.last_seq:
+    if entry.seq and entry.seq == aircraft.last_seq and arrival.sent > entry.time - SETTLE_S:
         precedence.note_further_copy(aircraft, reception)
     return True
 

@@ -104,7 +104,7 @@ def assign(register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, t
     )
     late &= not reception.flags & BACKLOG
     if shown > 1 and reception.flags < TURN:  # other bytes have come between
-        _note_lap(register, aircraft, time, tick.now)
+        _note_lap(register, aircraft, tick.now, not reception.clock)
     if shown == known and registers.get(register, registers.FROM_HISTORY):
         first, until = registers.first_of(register), registers.all_by(register)
         if is_forgotten_lap(aircraft, reception, first, until, tick.feeds):
@@ -153,7 +153,7 @@ def prove(register: Register, aircraft: Aircraft, message: Message, now: float) 
         clear = registers.is_unjudged(register, time - apart_s, time + UNSEEN_STEP_S)
         believed = message.prompt_counters > 1 or _are_likely(register, aircraft)
         if believed and (not passed or (clear and message.unbroken)):
-            _note_lap(register, aircraft, time, now)
+            _note_lap(register, aircraft, now, False)
             message.role, message.repeat = Role.UNSORTED.value, True
             message.overtaken = passed and not message.prompt_counters
             message.sending = registers.add_sending(register, time, sent_by(message) * (not passed))
@@ -170,9 +170,11 @@ def _note_time(register: Register, message: Message) -> None:
 
 
 @inner
-def _note_lap(register: Register, aircraft: Aircraft, time: float, now: float) -> None:
-    """Of another sending. A frozen position or a slow fix repeats too often to be a lap."""
-    if time > registers.first_of(register) + SETTLE_S * registers.get(register, SENDINGS):
+def _note_lap(register: Register, aircraft: Aircraft, now: float, one_stream: bool) -> None:
+    """Of another sending. Across a redial, only its pace tells a frozen position from a lap."""
+    if one_stream or now > registers.first_of(register) + SETTLE_S * registers.get(
+        register, SENDINGS
+    ):
         aircraft.recurred_at = now
 
 

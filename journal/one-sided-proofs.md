@@ -1,0 +1,59 @@
+# Proofs that a wrong zero cannot fake
+
+**The problem.** [Counting and proof](counting-and-proof.md) let a proven time show a repeat or an order, and called a time proven if two counters agreed. Counters can be wrong together.
+At a cold start, `growth` gave up to 152 messages [a second `seq`](bugs/young-zeros-judge-twice.md), and 600 worlds of mixed faults [broke every promise now and then](bugs/mixed-faults-remain.md).
+
+## The design
+
+A zero is wrong in one of two directions, and each has its own causes. So each bound now rests only on what its own error cannot touch.
+
+| a zero is | because | so |
+| --- | --- | --- |
+| early | A counter stepped back, alone or with others. That passes for a queue. | A sending that waited is bounded by its arrival. A time before another sending's earns only a late verdict, unless its copy was prompt. |
+| late | A young group's level hides its feeds' delay, or a lone counter stepped on in a queue. | A message's `earliest` is set only by a zero that is not young, with a prompt copy or a second counter. Order and repeats use nothing else. |
+
+A sending that no such zero dates may have come by a feed that is faster than any zero, so its bound gets 2.3 s more. That replaces the exception for the next beat.
+A register had kept two lines of time and a count of unproven sendings. It now keeps one line and three times.
+
+With no counter, the interface asks for a verdict every 2 s. That rule had used each feed's guessed delay, which a loop makes wrong by a whole lap. A feed that is behind now counts by its arrival.
+Its late verdict is not counted as a sending, so it takes no `seq` from a later lap. One counted lap opens the rule for all the aircraft's bytes.
+
+## What it gave
+
+Each row is 600 worlds of mixed faults, with about 5.6 million messages. The first row's seeds shaped the rules. Each later row's were fresh, and what it found was then cured.
+
+| engine | seeds | short | second `seq` | spare | order | against a counter | wrong `after_seq` | no verdict for 2 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 691f682a | 20001 to 20600 | 10 | 16 | 23 | 28 | 19 | 12 | 3,440 |
+| 8941f2b3, and one more cure | 40001 to 40600 | 0 | 0 | 0 | 3 | 0 | 6 | 3 |
+
+The checker changed between those rows. It counts apart the copies from before any source had counted a repeat, of which the second row had 545.
+
+## The other kinds
+
+Each was traced from its copies and their zeros. Where that was not enough, one aircraft was replayed uncompiled, with the models of the whole run.
+
+| breach | cause | cure |
+| --- | --- | --- |
+| short | Intake took a burst's repeat for an echo. | It compares raw counters. |
+| spare | A stalled copy made its source's count, but was of the sending that had a verdict. The other was then proved by its time as well. | A stalled copy bounds its sending by the present. |
+| against a counter | A counter had put a message before a numbered one, and a place later put it back in line. | It is late for good. |
+| against a counter | A queued copy of an earlier sending joined the later one. | A zero that is too early starts a register too. |
+| order, `after_seq` | One copy with no counter made a queued message pass for live, so that a stalled log was overlooked. | Live means that it came within 2.3 s of its time. |
+| order | A slower path's copy had no counter and no place. | [It is late if its delay is unsure](bugs/slower-path-misorders.md). |
+| `after_seq` | A backlog's older message took a `seq` after one had been told. | For 25 s, a message must be ahead in time, and not behind in place. |
+| `after_seq` | A time alone gave it, against its place. Or a place was compared with a neighbour that had none. | The two must not disagree. |
+| no verdict for 2 s | A second connection left no mark, so its count was one short. | It leaves one. |
+
+## What failed
+
+- **Only later times, with no exception.** That needs no line of time at all, and lost nothing in calm skies: 390 unjudged repeats against 389. But a frozen aircraft that only a stalled node heard for 5 s lost those verdicts, which three tests forbid. Such a gap is now filled with late verdicts.
+- **Believing a backlog's zero about a forgotten lap.** See [stalled laps](bugs/stalled-laps-unjudged.md).
+- **Taking any repeat after 4.6 s for a lap.** A slow fix on a feed that is behind then opened the rule of 2 s, and honest bytes were judged twice.
+- **Letting a place outrank arrivals only on a steady track.** It cured nothing, and raised late verdicts from 12 to 18 in a sky of separately delayed copies.
+- **Letting only a prompt or doubly counted time give an `after_seq`.** After a long gap no place bears a lone backlog out, and 97% were told where 99% had been.
+
+## Wrong guesses
+
+We expected the copies with no verdict for 2 s to be one kind. Some were the checker's own: it took a stall inside the simulator for a new sending. It now asks the world's truth when the bytes were last sent.
+We also expected to need the identity of each group of counters. Knowing that a zero is young was enough in every world that we ran. Two wide groups that first meet with different hidden delays would still disagree, for a round or two.
