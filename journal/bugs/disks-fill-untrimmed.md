@@ -1,6 +1,6 @@
 # With one archiver left, nothing is trimmed
 
-**Open.** Found by a review of the archive.
+**Limit.** Another archiver is now placed wherever a machine can take one. Where none can, the logs must grow, or a reception would be on one disk. Found by a review of the archive.
 
 **How it showed.** The logs grow until a disk is full, and intake then stops. The alert log, the registry, the
 catalogue and the gateways' index are never trimmed.
@@ -24,7 +24,7 @@ So what is left is a cluster in which all other machines' archivers are down whi
 
 With no retention, which is the default, a healthy cluster fills its disks too. `init` says so, and the same alarm gives seven days' notice of both.
 
-**Tests.** `test_the_logs_stay_bounded_with_one_archiver_left` in tests/history/archive/test_faults.py is
+**Tests.** `test_with_one_archiver_left_others_are_placed` in tests/cluster/test_any_two.py has the placing. `test_the_logs_stay_bounded_with_one_archiver_left` in tests/history/archive/test_faults.py is
 expected to fail. `test_it_carries_on_with_one_archiver_dead_and_trims_nothing_with_two` shows what it buys:
 trimming resumes within 40 s of a second archiver's return, and the lone one's disk can then be lost with nothing missing.
 `test_untrimmed_logs_lose_nothing_whatever_becomes_of_a_lone_archiver` stages the two worlds: the lone disk lasts, or is lost just before the others return. Nothing is missing in either.

@@ -209,6 +209,16 @@ def test_six_machines_store_and_the_others_share_the_servers_of_their_data_centr
     assert len(shares) == 6 and max(shares.values()) - min(shares.values()) <= 1
 
 
+def test_with_one_archiver_left_others_are_placed():
+    whole = plan.plan(machines([None] * 5), 40)
+    _left, *dying = whole.with_role(Role.ARCHIVER)[:3]
+    three = msgspec.structs.replace(whole, nodes=whole.nodes[:-2])  # as an early release planned
+    healed = settled(three, [archiver.machine for archiver in dying])
+    assert (
+        [*healed.places] == sorted(node.machine for node in healed.archivers) == ["m0", "m3", "m4"]
+    )
+
+
 def test_more_receivers_get_more_calibrators():
     layout = plan.plan(machines("abcabcabc"), 40)
     grown = next_layout(layout, sighting(layout)._replace(receivers=70_000))
