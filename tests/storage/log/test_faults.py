@@ -197,9 +197,10 @@ async def test_an_old_disk_that_is_the_furthest_in_one_group_has_no_vote_in_the_
         servers.start("c", "b")
         servers.trust("c")  # as if it had only been cut off
         async with background(*(supervise(servers, machine) for machine in "bc")):
-            while not servers.said("c", "Route connection created"):  # a is slow to start
-                await pass_gate(servers.access, "a", Disk(servers.data_dir("a")))
-                await asyncio.sleep(0.05)
+            async with asyncio.timeout(60):
+                while not servers.said("c", "Route connection created"):  # a is slow to start
+                    await pass_gate(servers.access, "a", Disk(servers.data_dir("a")))
+                    await asyncio.sleep(0.05)
             await lane.fence()
             with pytest.raises(TimeoutError):  # only a majority that forgot could take it
                 await asyncio.wait_for(flow.log.last(), 15)

@@ -70,7 +70,7 @@ class Servers:
         ports = iter(free_ports(2 * len(machines)))
         servers = tuple(Server(name, "127.0.0.1", next(ports), next(ports)) for name in machines)
         self.access = Access(servers, "a password", tls)
-        self.keeps_proofs = False  # or else each start is as after a loss of power
+        self.keeps_proofs = False  # or else a kill or a stop takes the memory too
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> Self:
@@ -89,8 +89,6 @@ class Servers:
 
     def start(self, *machines: str) -> None:
         for machine in machines:
-            if not self.keeps_proofs:
-                self.witness(machine).keep(None)
             with (self.folder / f"{machine}.log").open("ab") as output:
                 process = subprocess.Popen(
                     [*self.wrapper(machine), sys.executable, "-c", _SERVE],
@@ -115,12 +113,19 @@ class Servers:
             process.kill()
         for process in processes:
             process.wait()
+        self._forget(*machines)
 
     def stop(self, machine: str) -> None:
         """A clean stop, after which the server no longer has recent records in its Raft log too."""
         process = self.processes.pop(machine)
         process.terminate()
         process.wait()
+        self._forget(machine)
+
+    def _forget(self, *machines: str) -> None:
+        for server in () if self.keeps_proofs else self.access.servers:
+            if server.machine in machines:
+                self.witness(server.machine).keep(None)
 
     def freeze(self, machine: str) -> None:
         self.processes[machine].send_signal(signal.SIGSTOP)
