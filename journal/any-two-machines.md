@@ -6,6 +6,28 @@ a shard's writer and standby stopped it until healing, ten minutes later. And ev
 **Design.** One number follows from the machines, and all else from it. With five that may store, each lane has five replicas, and each duty and each kind of address has three nodes. At most
 six machines store, and at most two in a data centre. `planning/storing.py` has the rule, and `healing.next_layout` moves any layout towards it, whether it came from an upgrade, from growth or from a loss.
 
+## Five replicas, or three in lanes apart
+
+A log has two lanes, and an entry needs only one. With each on its own three machines, any two failures leave one lane a majority, for three fifths of the copies. We built that for receptions, in 59177400.
+
+These are `bench peak --scale 0.2 --route twice`, with 60 s measured, against `up --machines 6 --datacenters 3`: 42,500 receptions a second, with no distance. Two ran at once on five cores, the second row beside the third and the first
+beside the last. No answer was wrong. The first row also lacks this release's other changes.
+
+| | cores | of them storage | and scorers | bytes a reception between data centres | and to storage's disks | verdict p99, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| d751e578 | 1.52, 1.50 | 0.39, 0.37 | 0.33, 0.34 | 141, 144 | 195, 202 | 2.0, 2.1 |
+| five replicas, chosen | 1.82, 1.88, 1.69 | 0.48, 0.49, 0.45 | 0.37, 0.39, 0.35 | 261, 279, 261 | 380, 342, 354 | 2.4, 2.4, 2.0 |
+| three for receptions | 1.75, 1.86, 1.65 | 0.43, 0.46, 0.43 | 0.36, 0.39, 0.35 | 247, 253, 261 | 316, 282, 310 | 2.3, 2.2, 2.0 |
+| five, and a third scorer that runs every tick | 1.95, 1.97 | 0.50, 0.49 | 0.49, 0.50 | 200, 253 | 364, 340 | 2.0, 2.1 |
+
+Three save 2% of the cores, 5% of the bytes between data centres and 15% of the disks'. We had expected more, but here receptions are only a third of what is logged, beside ticks and checkpoints. In `world` they are over two thirds, so
+there it might save a quarter of storage's bytes. That was not run.
+
+It lost on what it cannot promise, which we reasoned out and did not stage. An entry that two machines acknowledged is gone if those are the two that fail. If a shard's writer had used it, no standby can get past that tick.
+And while either lane has no majority, the log's ingest node cannot restart, since a new writer fences both.
+
+**Surviving two failures costs a fifth more cores at this size, and nearly twice the bytes between data centres.** Those go to two more replicas, the reserve's checkpoints (29 bytes in one run) and a third calibrator's samples.
+
 ## How many store
 
 | option | verdict |
@@ -47,6 +69,20 @@ No `seq` or alert was missed, and 50 verdicts replayed. The third step found a d
 
 The first run never recovered. A scorer that was far behind a dead ingest node's log read five entries every 2.1 s, which is slower than they had been written. Any standby that restarted beside a dead ingest node had the same fault.
 
+After that, one run of each, with a shard as busy as one of `peak` (60,000 receptions a second). Its writer's and its standby's machines were struck together, just before a checkpoint. Each also had an ingest node.
+
+| the third scorer | streams under 5 s behind after | costs, with no fault |
+| --- | --- | --- |
+| runs every tick | not run; it is a standby, so about 2 s | a third more for scorers |
+| rests, and starts from the replicated checkpoint; machines killed | 19 s | nothing |
+| rests, and copies the writer's local checkpoints; machines frozen. Chosen. | 9 s | 30 MB from the writer, three times a minute |
+
+The second run shared its cores with tests, and replayed 45 s where the worst is 60. Replicating a checkpoint every 15 s was not built: it would send the same bytes to five disks.
+A standby that is only behind wakes no reserve, which would add to an overload. Standbys line up by hearing each other, since the fixed wait for each rank would have let two fence at once whenever the third was the writer.
+
+**Not measured: the same between distant data centres.** An answer of 128 KiB each round trip of 80 ms is only about twice the rate at which `peak` writes, so a reserve would have gained a second each second.
+A scorer that is behind now doubles its answers' size, while the wait is mostly distance.
+
 ## What else was done for each pair
 
 | work | now |
@@ -57,6 +93,21 @@ The first run never recovered. A scorer that was far behind a dead ingest node's
 | Every supervisor counted the dead. | The six count servers, and only the controller asks the others. So a computing machine's ten minutes start again if the controller dies. |
 | Every archiver told every other that it was there, every 2 s. | The more machines only compute, the more seldom theirs do. |
 | Every keeper restarted when any machine was added. | Only when the servers change. |
+
+`up --machines N --datacenters 3`, with three receivers and no traffic, on five cores. One run each, the first three at once. `up` has one supervisor, so this does not show what supervisors save.
+
+| machines | ready after, s | processes | cores | of them storage | keepers | archivers | GiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 | 34 | 36 | 0.63 | 0.26 | 0.09 | 0.03 | 0.8 |
+| 12 | 38 | 50 | 0.81 | 0.31 | 0.14 | 0.06 | 0.9 |
+| 24 | 47 | 74 | 1.06 | 0.40 | 0.23 | 0.13 | 1.2 |
+| 48 | 26 | 122 | 1.55 | 0.56 | 0.41 | 0.28 | 1.6 |
+
+Each further machine costs 0.02 to 0.03 cores.
+
+**What is still done for each pair** goes with the load's nodes, and not with the machines: ingest nodes' reports to each other, and a request and its answer for each log and scorer, and each shard and gateway.
+Every log has something for every shard, so the answers must stay. A standing request would save the other half of the messages. At the [0.3 ms that a pair of them costs](messaging-cost.md), that is 0.3 cores of `world`'s 45,
+and it would need its own handling of loss and of slow links. It was not built. The rest of a pair's cost is decoding its slice, which only fewer shards or longer ticks reduce.
 
 Archivers stayed on every machine, though that needed the rule above. On six only, adding a machine would have given the archive no more room.
 With five replicas, logs are trimmed only behind three copies of a segment, or the archive would have been the weaker.
