@@ -4,6 +4,9 @@ import numpy as np
 
 from skywatch.core.engine.carryover import CARRYOVER
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.judging import incidents
+from skywatch.core.engine.judging.records import AIRCRAFT
+from skywatch.core.engine.outcome import IncidentChange
 from skywatch.core.engine.sequencing.redating import redate_all
 from skywatch.core.intake.records import RECEPTION, UPTIME, Batch, empty_batch
 from skywatch.core.model.model import Model
@@ -18,8 +21,11 @@ def warm_visit() -> None:
 def warm_the_rest() -> None:
     """One in which something is heard, before anything can be due."""
     engine = Engine()
-    engine.tick(Batch(np.zeros(1, RECEPTION), np.zeros(1, UPTIME)), _model(), -1.0, 1.0)
-    Engine.restore([engine.snapshot()])
+    batch = Batch(np.zeros(1, RECEPTION), np.zeros(1, UPTIME))
+    outcome, _ = engine.tick(batch, _model(), -1.0, 1.0)
+    Engine.restore([engine.snapshot()]).take_up([outcome])
+    found = IncidentChange("", "opened", "", "", 1.0, 1.0, "", None, None, None, None, None, 0, 0)
+    incidents.adopt(np.zeros(1, AIRCRAFT)["incident"][0], found, 1.0)
     redate_all(np.zeros(1, RECEPTION), _model().radios)
 
 

@@ -57,7 +57,7 @@ def runs_in(batch: Batch, now: float, feeds: Array, sites: Array, followed: Arra
     if not any(
         np.any((each["kind"] != _GOOD_NIC) & (each["kind"] != _GOOD_NACP)) for each in parts
     ):
-        return np.zeros(0, BELATED)
+        parts = [parts[0][:0]]  # and no early return, so that the first tick compiles the rest
     signs = join(parts)
     signs = signs.take(np.lexsort([signs[n] for n in ("time", "connection", "receiver", "key")]))
     runs = np.zeros(2 * len(signs), BELATED)
