@@ -1,4 +1,4 @@
-"""Judges area_events.parquet and spells.parquet against a simulated world's truth.
+"""Judges the files of events, spells and warnings against a simulated world's truth.
 
 It knows only the files' documented fields. docs/simulator.md defines its terms.
 """
@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 from interference_worlds import World
 
 from skywatch.base.jit import Array
+from skywatch.formats.warnings import AHEAD_S
 from skywatch.testbed.simulator.earth import apart_m, east_north_m
 from skywatch.testbed.simulator.spells import TrueSpell
 
@@ -23,6 +24,7 @@ QUORUM, PROMPT_S = 5, 10.0
 _WELL_HEARD_COPIES, _WELL_HEARD_S = 3.0, 5
 _HOLDS_SHARE, _HOLDS_FEWEST = 0.25, 3  # of a burst's victims, that make another's event its own too
 _SLACK_S = 5.0
+_LEAD_S = 60.0  # before a loss, when a warning must stand
 _SAMPLED_S, _SAMPLED_KM = 0.15, 0.1  # when in each second the true place is taken, and its error
 _GAP_KM, _CORRIDOR_KM, _HIGH_M = 50.0, 200.0, 6000.0
 
@@ -133,6 +135,7 @@ class Judge:
         self._world, self._truth = world, Truth(world)
         self._found = Findings(defaultdict(list), [])
         self._told = pq.read_table(results / "spells.parquet").to_pylist()
+        self._warnings = pq.read_table(results / "warnings.parquet").to_pylist()
         self._events = self._families(pq.read_table(results / "area_events.parquet").to_pylist())
 
     def findings(self) -> Findings:
@@ -146,6 +149,7 @@ class Judge:
             self._judge_source([burst for burst in due if burst.source == source])
         for one, other in combinations(due, 2):
             self._judge_pair(one, other)
+        self._judge_warnings(due)
         self._judge_false_events()
         self._judge_spells()
         return self._found
@@ -289,6 +293,30 @@ class Judge:
             shared = any(a is b for a in self._events_of(one) for b in self._events_of(other))
             fault = f"sources {one.source} and {other.source} share an event"
             self._note("pairs: kept apart, with clean traffic between", not shared, fault)
+
+    def _judge_warnings(self, bursts: list[Burst]) -> None:
+        """A loss counts if its source was due an event, and it was heard, over a minute before."""
+        truth, issued = self._truth, defaultdict[int, list[float]](list)
+        for warning in self._warnings:
+            issued[int(warning["aircraft"], 16)].append(warning["issued"])
+        for burst in bursts:
+            losses = {s.aircraft: s.since for s in burst.victims[::-1] if s.effect != "degraded"}
+            for aircraft, since in losses.items():
+                before = since - _LEAD_S - 2 * PROMPT_S
+                if before > (burst.quorum or 0.0) + PROMPT_S and truth.is_clear(aircraft, before):
+                    is_warned = any(0 <= since - _LEAD_S - t <= AHEAD_S for t in issued[aircraft])
+                    self._note("warnings: losses that had one a minute ahead", is_warned)
+        for aircraft, times in issued.items():
+            struck = [
+                s.since for s in truth.overlapping(aircraft, 0, math.inf) if s.source is not None
+            ]
+            due = [t for t in times if any(b.since <= t < b.until - AHEAD_S for b in bursts)]
+            for time in due:
+                is_right = any(time < since <= time + AHEAD_S for since in struck)
+                self._note("warnings: followed by a spell within five minutes", is_right)
+            if due:
+                is_right = any(t < since <= t + AHEAD_S for since in struck for t in times)
+                self._note("warnings: flights for which one was", is_right)
 
     def _judge_false_events(self) -> None:
         where = "beside sources" if self._world.sources else "among look-alikes"

@@ -27,8 +27,12 @@ KINDS = {
     "inland": _INLAND,
     "coast": replace(_INLAND, receivers=30, coast_km=1200, aircraft=250),
     "look-alikes": _INLAND,
+    "lasting": replace(_INLAND, receivers=60, aircraft=200, duration_s=1800),
+    "lasting-coast": replace(_INLAND, receivers=30, coast_km=1200, aircraft=150, duration_s=1800),
 }
-"""Inland there are one to three sources, and on a coast one, which may be out of earshot."""
+"""Inland there are one to three sources, and on a coast one, which may be out of earshot.
+
+A lasting world has one all-round jammer, near its middle, that stays on for half an hour."""
 
 SKY = np.dtype(
     [("time", "f8"), ("aircraft", "u4")] + [(n, "f4") for n in ("lat", "lon", "alt_m", "copies")]
@@ -49,6 +53,11 @@ class World(NamedTuple):
 def drawn(kind: str, seed: int, changes: tuple[str, ...] = ()) -> Scenario:
     scenario = changed(replace(KINDS[kind], seed=seed, world_seed=seed), changes)
     rng, places = np.random.default_rng([seed, 99]), list[complex]()
+    if kind.startswith("lasting"):
+        source = _source(rng, complex(*rng.uniform(-150, 150, 2)), 600)
+        reach_km = float(log_uniform(rng, 100, 1500, 1)[0])
+        jammer = replace(source, reach_km=reach_km, on_s=((30.0, 1e9),), beam_deg=0.0, attack=None)
+        return replace(scenario, sources=(jammer,))
     while len(places) < {"inland": 1 + seed % 3, "coast": 1}.get(kind, 0):
         place = complex(*rng.uniform(-_WITHIN_KM, _WITHIN_KM, 2)) / (2 if kind == "coast" else 1)
         if all(abs(place - other) > _APART_KM for other in places):

@@ -74,6 +74,7 @@ class AreaEvent(msgspec.Struct, frozen=True, kw_only=True):
     source_lat: float | None = None  # a 95% circle round its transmitter
     source_lon: float | None = None
     source_radius_km: float | None = None
+    source_all_round_radius_km: float | None = None  # the same, if it is known not to be beamed
 
 
 class Extent(msgspec.Struct, frozen=True, array_like=True):
@@ -138,7 +139,7 @@ def alert_table(deliveries: Iterable[Delivery], *, operators: bool = False) -> p
     audiences: dict[Alert, list[str]] = {}
     for delivery in deliveries:
         audiences.setdefault(delivery.alert, []).extend(delivery.seqs)
-    table = _table(Alert, audiences)
+    table = table_of(Alert, audiences)
     if not operators:
         return table
     column = pa.array([*map(sorted, audiences.values())], pa.list_(pa.string()))
@@ -147,15 +148,15 @@ def alert_table(deliveries: Iterable[Delivery], *, operators: bool = False) -> p
 
 def event_table(notices: Iterable[Notice]) -> pa.Table:
     """One row for each opening and each ending of an area event."""
-    return _table(AreaEvent, (notice.event for notice in notices if not notice.repeat))
+    return table_of(AreaEvent, (notice.event for notice in notices if not notice.repeat))
 
 
 def last_known_table(notices: Iterable[Notice]) -> pa.Table:
     """One row for each area event, as its last notice told it."""
-    return _table(AreaEvent, {each.event.area_event: each.event for each in notices}.values())
+    return table_of(AreaEvent, {each.event.area_event: each.event for each in notices}.values())
 
 
-def _table(kind: type[msgspec.Struct], rows: Iterable[msgspec.Struct]) -> pa.Table:
+def table_of(kind: type[msgspec.Struct], rows: Iterable[msgspec.Struct]) -> pa.Table:
     numbers = {float: pa.float64(), int: pa.int64(), bool: pa.bool_()}
     columns = numbers | {number | None: column for number, column in numbers.items()}
     fields = msgspec.structs.fields(kind)

@@ -10,6 +10,7 @@ from skywatch.formats.alerts import Delivery, EventNews, Jam, Notice
 from skywatch.formats.coverage import GapNotice
 from skywatch.formats.reports import Account
 from skywatch.formats.spells import Spell
+from skywatch.formats.warnings import WarningNotice
 
 FORMAT: Final = "alerts/4"
 _EARLIER_FORMATS: Final = "alerts/1", "alerts/2", "alerts/3"  # without some fields with defaults
@@ -43,6 +44,8 @@ class Step(msgspec.Struct, Generic[_State], frozen=True):
     accounts: list[Account] = []
     spells: list[Spell] | None = None  # None if an earlier release wrote the step
     events: list[EventNews] = []
+    warnings: list[WarningNotice] = []
+    warning_seqs: dict[str, int] = {}  # as `seqs`
 
 
 def encode_step(step: Step[Any]) -> bytes:

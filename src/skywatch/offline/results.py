@@ -13,6 +13,7 @@ from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.tables import track_table, verdict_table
 from skywatch.formats.alerts import alert_table, last_known_table
 from skywatch.formats.spells import spell_table
+from skywatch.formats.warnings import warning_table
 from skywatch.live.delivery.regions import Regions
 from skywatch.offline.dispatching import Dispatching
 from skywatch.offline.files.overlap import ahead
@@ -73,6 +74,7 @@ def write_results(outcomes: Iterable[Outcome], folder: Path, regions: Regions | 
         pq.write_table(alerts, folder / "alerts.parquet")
         pq.write_table(last_known_table(notices), folder / "area_events.parquet")
         pq.write_table(spell_table(dispatching.spells), folder / "spells.parquet")
+        pq.write_table(warning_table(dispatching.warnings), folder / "warnings.parquet")
         for draft in drafts:
             draft.replace(draft.with_suffix(""))
     finally:

@@ -1,5 +1,6 @@
 """An event is one alarm, and an aircraft with no fix does not vanish."""
 
+import re
 import time
 
 import pytest
@@ -10,6 +11,7 @@ from tests.live.console.browser import fly, lone, say
 from tests.live.delivery.outcomes import EAST, WEST, change, lost, verdict
 from tests.live.delivery.test_area_events import AIRPORT, ring
 from tests.live.gateway.test_no_fix import jam
+from tests.live.gateway.test_warnings import jam_with_traffic
 
 
 async def test_an_aircraft_with_no_fix_is_listed_and_is_no_part_of_an_all_clear(opened):
@@ -200,3 +202,20 @@ async def test_a_victim_that_outlasts_its_acknowledged_event_has_a_card_and_no_a
     await say(rig, replace(ring(12, "updated")[0], callsign="FIN7", renewed=time.time()))
     await expect(page.locator("article", has_text="FIN7")).to_contain_text("Out by")
     assert await page.title() == "Skywatch"
+
+
+async def test_an_aircraft_that_flies_towards_a_jam_is_listed_until_the_jam_is_dismissed(opened):
+    rig, page = opened
+    jam_with_traffic(rig)
+    await page.goto("/#token=west")
+    await expect(page.locator("#warnings h4")).to_have_text(
+        "Flying towards interference: 1 aircraft"
+    )
+    await expect(page.locator("#warnings li")).to_contain_text(
+        re.compile(r"a00001FL300\d+% likely", re.I)
+    )
+    await page.locator("#warnings li a", has_text="likely").click()
+    await expect(page.locator("#event")).to_contain_text("Source95% likely")
+    await expect(page.locator("#event #warnings li")).to_have_count(1)
+    await page.get_by_role("button", name="Dismiss").click()
+    await expect(page.locator("#warnings")).to_have_count(0)

@@ -23,6 +23,7 @@ import { Degraded, Newcomers } from "./spells.js";
 import { alarmsOf, Strip } from "./strip.js";
 import { Traffic } from "./traffic.js";
 import { Waker } from "./waking.js";
+import { Warnings } from "./warnings.js";
 
 const FRAME_MS = 200;
 const SETTLE_MS = 1500; // by when nearly every aircraft has had a verdict
@@ -78,6 +79,7 @@ export class App {
     this.coverage = new Coverage(api);
     this.newcomers = new Newcomers(api);
     this.degraded = new Degraded(this);
+    this.warnings = new Warnings(this);
     const onPick = (view) => view && (location.hash = new URLSearchParams(view));
     const view = () => ({ ...this, selected: this.#page?.selected?.() ?? {}, now: this.now() });
     this.scope = new Scope(byId("map"), operator.region, view, onPick);
@@ -233,6 +235,7 @@ export class App {
     if (document.hidden) return;
     render(this.#strip.view(news), byId("news"));
     this.degraded.refresh();
+    this.warnings.refresh();
     this.#page.refresh?.();
     this.#drawPanel();
     const { places, gap } = this.#page.selected?.() ?? {};

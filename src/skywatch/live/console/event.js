@@ -84,6 +84,7 @@ export class EventPage {
         html("button", { onclick: () => (location.hash = `playback=${id}`) }, "Play back"),
         html("button", { onclick: save }, "Save GeoJSON"),
       ),
+      app.warnings.view(id),
       incidents.length > 0 && html("h4", {}, "Spoofed aircraft"),
       html("ul", { class: "rows" }, incidents.map(covered).map(row)),
       this.page.value?.next && link({ history: "", since: 0, area_event: id }, "Earlier aircraft"),

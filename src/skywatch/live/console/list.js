@@ -144,6 +144,7 @@ export class ListPage {
     return [
       items.map((item) => card(item, app)),
       !items.length && html("p", { class: "empty" }, this.#allClear()),
+      app.warnings.view(),
       withoutFix(app),
       app.degraded.view(),
     ];

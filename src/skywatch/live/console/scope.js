@@ -21,7 +21,7 @@ export class Scope {
   #moved = false;
   #before = null;
 
-  /** `view()` gives what to draw: {traffic, items, degraded, selected, now}. */
+  /** `view()` gives what to draw: {traffic, items, degraded, warnings, selected, now}. */
   constructor(element, region, view, onPick) {
     Object.assign(this, makeMap(element, region), { view });
     this.cells = new CellLayer(this.map, this.centre);
@@ -68,7 +68,7 @@ export class Scope {
   }
 
   draw() {
-    const { traffic, items, degraded, selected, now } = this.view();
+    const { traffic, items, degraded, warnings, selected, now } = this.view();
     const size = this.map.getSize();
     this.pen = freshPen(this.#canvas, size.x, size.y);
     this.#targets = [];
@@ -81,6 +81,7 @@ export class Scope {
     for (const { aircraft } of degraded.spells()) {
       drawSymbol(this.pen, "degraded", this.#point(...placeOf(traffic.aircraft.get(aircraft))));
     }
+    for (const warning of warnings.standing()) this.#drawWarning(warning, now);
     const shown = items.map((item) => ({
       event: item.event,
       phase: phaseOf(item, now),
@@ -276,6 +277,17 @@ export class Scope {
     const top = this.#point(struck_lat + struck_radius_km / 111.2, struck_lon);
     const last = `${phase}, last seen ${timeOfDay(event.spoofed_until)}`;
     this.#label(top, `${titleOf(event)} · ${phase ? last : `${aircraft_count} aircraft`}`, style);
+  }
+
+  /** A line from the aircraft to where it is expected to be struck, until it is there. */
+  #drawWarning({ lat, lon, expected, expected_lat, expected_lon }, now) {
+    const [from, to] = [this.#point(lat, lon), this.#point(expected_lat, expected_lon)];
+    drawSymbol(this.pen, "warned", from);
+    if (expected < now) return;
+    this.pen.beginPath();
+    this.pen.moveTo(from.x, from.y);
+    this.pen.lineTo(to.x, to.y);
+    stroke(this.pen, colour.jammed, 1.2, [2, 3]);
   }
 
   #drawEvent(event) {

@@ -50,6 +50,17 @@ const SYMBOLS = {
     pen.arc(x, y, 7.2, 0, 2 * Math.PI);
     stroke(pen, colour.jammed, 1.3, [3, 2.6]);
   },
+  warned(pen, x, y) {
+    for (const [right, down] of [
+      [0, -9],
+      [8.5, 6],
+      [-8.5, 6],
+    ]) {
+      pen.lineTo(x + right, y + down);
+    }
+    pen.closePath();
+    stroke(pen, colour.jammed, 1.1);
+  },
   stale(pen, x, y) {
     for (const lean of [-3, 3]) {
       pen.moveTo(x - 3, y - lean);

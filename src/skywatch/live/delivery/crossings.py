@@ -131,7 +131,8 @@ class Crossings:
         if not scene.is_counted:
             return 0
         census, counted = scene.census, self._counted
-        outwards = np.einsum("ij,ij->i", census.places[inside] - area.middle, census.km_s[inside])
+        km_s = census.motion(inside)[:, :3]
+        outwards = np.einsum("ij,ij->i", census.places[inside] - area.middle, km_s)
         addresses = census.aircraft[inside]
         is_new = ~np.isin(addresses, [*counted])
         is_first = area.radius_km > 1.1 * self._radius_km  # these have not come: it has grown

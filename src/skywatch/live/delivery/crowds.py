@@ -4,6 +4,7 @@ Chance allows each aircraft a spell of its own once an hour, and 15% of all to b
 time. journal/spells-and-events.md has the figures behind the test.
 """
 
+import math
 from collections.abc import Iterator
 from typing import Final
 
@@ -12,7 +13,7 @@ import scipy  # its parts load when first used, which spares the nodes that only
 
 from skywatch.base.jit import Array
 from skywatch.live.delivery.scene import Scene
-from skywatch.live.delivery.stories import length
+from skywatch.live.delivery.stories import EARTH_KM, length
 
 OPENING_CHANCE: Final = 1e-5
 SPELLS_PER_S: Final = 1 / 3600
@@ -32,6 +33,7 @@ _TROUBLED = 8.0  # chance is up to this many times likelier, if the rest of the 
 _FORMATION_KM = 2.5  # aircraft that fly together meet the same trouble, and so count as one
 _NARROWEST_KM = 15.0
 _HEARD_BLUR_KM = 50.0  # the middle of several hearers scatters less than one hearer does
+_NEAR = math.cos(1000 / EARTH_KM)  # no aircraft that is further from a spell is heard near it
 _UNHEARD_BLUR_KM = 300.0  # as far as an aircraft may be from its receivers
 
 
@@ -53,17 +55,20 @@ def forerunners(scene: Scene, middle: Array, radius_km: float, since: float) -> 
 
 
 def _trials(scene: Scene, seed: int, free: Array) -> Iterator[tuple[float, Array]]:
-    census, spared = scene.census, scene.spared
     free = free & scene.is_witnessed & (scene.is_spoofed | scene.is_counted)
     if not free[seed]:
         return
+    census, spared = scene.census, scene.spared
+    is_near = np.zeros(len(census.aircraft), bool)
+    for place in scene.struck[seed], scene.present[seed], scene.heard[seed]:
+        is_near |= census.places @ place > _NEAR * (place @ place)
     if scene.is_news[seed]:
         # A source may have the lower aircraft under its horizon.
         lowest_m = _OF_ALTITUDE * scene.altitude_m[seed]
         is_high = ~(scene.altitude_m < lowest_m)
         high = spared[~(census.altitude_m[spared] < lowest_m)]
-        others_km = length(census.places[high] - scene.struck[seed])
-        circles = _Circles(scene, seed, scene.struck, others_km)
+        others_km = length(census.places[high[is_near[high]]] - scene.struck[seed])
+        circles = _Circles(scene, seed, scene.struck, others_km, len(high))
         apart_s = np.maximum(abs(scene.since - scene.since[seed]), _WITHIN_S[0])
         chances = 2 * SPELLS_PER_S * apart_s
         if scene.is_spoofed[seed]:
@@ -76,20 +81,24 @@ def _trials(scene: Scene, seed: int, free: Array) -> Iterator[tuple[float, Array
     if not scene.is_counted:
         return
     free &= scene.goes_on
+    count, spared = len(spared), spared[is_near[spared]]
     if (is_known := scene.is_placed | scene.is_tracked)[seed]:
         others_km = length(census.places[spared] - scene.present[seed])
-        yield _Circles(scene, seed, scene.present, others_km).densest(free & is_known, STEADY_SHARE)
+        circles = _Circles(scene, seed, scene.present, others_km, count)
+        yield circles.densest(free & is_known, STEADY_SHARE)
     # Receivers crowd in towns, so those that are only heard are set against where others are heard.
-    heard_km = length(census.heard[spared] - scene.heard[seed]) - _HEARD_BLUR_KM
+    heard_km = length(census.heard(spared) - scene.heard[seed]) - _HEARD_BLUR_KM
     unheard_km = length(census.places[spared] - scene.heard[seed]) - _UNHEARD_BLUR_KM
     others_km = np.where(np.isnan(heard_km), unheard_km, heard_km)
-    yield _Circles(scene, seed, scene.heard, others_km).densest(free, STEADY_SHARE)
+    yield _Circles(scene, seed, scene.heard, others_km, count).densest(free, STEADY_SHARE)
 
 
 class _Circles:
-    """Those round one spell. `spared_km` says how far from it each spared aircraft is."""
+    """Those round one spell. `spared_km` has the distances of the near ones among the `spared`."""
 
-    def __init__(self, scene: Scene, seed: int, places: Array, spared_km: Array) -> None:
+    def __init__(
+        self, scene: Scene, seed: int, places: Array, spared_km: Array, spared: int
+    ) -> None:
         self._scene, self._seed = scene, seed
         away_km = length(places - places[seed])
         self._is_wingman = (away_km < _FORMATION_KM) & scene.is_placed & ~scene.is_spoofed
@@ -98,7 +107,7 @@ class _Circles:
         # Those that an event already explains could have had spells of their own too.
         taken = scene.affected[~scene.is_free[scene.affected]]
         spared_km = np.append(spared_km, length(scene.present[taken] - places[seed]))
-        self._spared = len(spared_km)
+        self._spared = spared + len(taken)
         self._spared_km = np.sort(spared_km[spared_km <= REACH_KM])
 
     def densest(self, chosen: Array, chance: float) -> tuple[float, Array]:

@@ -16,6 +16,7 @@ from skywatch.core.engine.outcome import Outcome
 from skywatch.formats.alerts import Alert, Delivery, next_seqs
 from skywatch.formats.routes import Routes
 from skywatch.formats.spells import Spell
+from skywatch.formats.warnings import Warnings
 from skywatch.live.delivery.area_events import AreaEvents
 from skywatch.live.delivery.audiences import audiences_of
 from skywatch.live.delivery.gaps import Gaps
@@ -41,6 +42,7 @@ class Dispatcher(msgspec.Struct):
     floor: int = 0  # see `next_seqs`
     gaps: Gaps = msgspec.field(default_factory=Gaps)
     spells: dict[str, Spell] = {}  # by key, as saved
+    warnings: Warnings = msgspec.field(default_factory=Warnings)
     pruned: int = 0  # the minute in which old spells were last dropped
 
     def number_above(self, floor: int) -> None:

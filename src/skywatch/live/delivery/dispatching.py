@@ -6,16 +6,18 @@ rebuilds the state. No alert waits for an event: it names the one that is known 
 
 import contextlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Final, TypeAlias
 
 from msgspec.structs import replace
 
+from skywatch.base import edition
 from skywatch.core.engine.outcome import Outcome
 from skywatch.formats.alerts import Alert, Delivery
 from skywatch.formats.reports import Account
 from skywatch.formats.routes import Routes
 from skywatch.formats.steps import Position, Step
+from skywatch.formats.warnings import AircraftWarning, WarningNotice
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.delivery.scene import Scene
 from skywatch.live.delivery.spells import Spells
@@ -36,6 +38,7 @@ class Dispatching:
         self.state, self.spells = state, Spells(state.spells.values())
         self.watch, self._traffic = Watch(state), Traffic()
         self.deliveries: list[Delivery] = []  # yet to be saved
+        self._warnings: list[WarningNotice] = []
         self._now = self._judged = 0.0
         self._grouped = self._looked = -math.inf
         for name, incident in (state.closed | state.open).items():
@@ -68,6 +71,17 @@ class Dispatching:
                 self.watch.review(scene, self._now, judged)
             self._tell_joined()
 
+    def warn(self, warnings: Iterable[tuple[AircraftWarning, Iterable[str]]]) -> None:
+        """Takes a forecast's warnings, each with its operators.
+
+        The last release's dispatcher would forget their numbers, so none is issued in its time.
+        """
+        state = self.state
+        for warning, operators in warnings if edition.in_force >= 3 else ():
+            event = state.areas.going_on(warning.area_event)
+            if event and event.told is not None and state.warnings.is_new(warning):
+                self._warnings.append(state.warnings.notify(warning, operators, state.floor))
+
     def finish(self) -> None:
         """For the end of a recording, so that the last of each spell and event tells the whole."""
         self.watch.end_all(self._scene(), self._now)
@@ -80,7 +94,7 @@ class Dispatching:
 
     def has_news(self) -> bool:
         """Of spells and events. Unlike alerts and notices, that may wait a moment to be saved."""
-        is_due = self.watch.news or self.watch.footprints.new
+        is_due = self.watch.news or self._warnings or self.watch.footprints.new
         return bool(is_due) or self.spells.is_any_due(self._judged)
 
     def step(self, time: float, position: Position) -> Step[None]:
@@ -90,7 +104,9 @@ class Dispatching:
         step = Step(time, position, self.deliveries, state.seqs, None, watch.notices, spells=spells)
         accounts = [Account(name, [], each) for name, each in watch.footprints.new.items()]
         step = replace(step, notice_seqs=state.areas.seqs, events=watch.news, accounts=accounts)
+        step = replace(step, warnings=self._warnings, warning_seqs=state.warnings.seqs)
         self.deliveries, watch.notices, watch.news, watch.footprints.new = [], [], [], {}
+        self._warnings = []
         return step
 
     def _follow(self, outcome: Outcome, routes: Routes | None) -> None:

@@ -81,10 +81,12 @@ class Source(NamedTuple):
     def since(self) -> float:
         return self.news.summary.spoofed_from
 
+    def may_have_stopped(self, scene: Scene) -> bool:
+        enough = max(FEWEST, scene.goes_on[self.members].sum() / 4)
+        return bool(self.news.calm or self.news.unharmed >= enough)
+
     def is_on(self, scene: Scene) -> bool:
-        """Whether it is seen now, and few of its victims have recovered."""
-        affected = scene.goes_on[self.members].sum()
-        return bool(affected >= FEWEST and self.news.unharmed < affected / 4)
+        return scene.goes_on[self.members].sum() >= FEWEST and not self.may_have_stopped(scene)
 
     def was_seen(self, scene: Scene, time: float | Array) -> Array:
         """Whether it was seen no long while before then."""
@@ -260,7 +262,8 @@ def _victims_near(scene: Scene, source: Source, rows: Array) -> Array:
     victims = scene.one_each(members[scene.last_seen[members] > scene.judged - 2 * QUIET_S][::-1])
     if len(victims) < FEWEST:
         return np.ones(len(rows))
-    spared = scene.exposed(source.members)
+    spared, area = scene.exposed(source.members), source.area
+    spared = spared[length(scene.census.places[spared] - area.middle) < area.fringe_km + REACH_KM]
     spared = spared[~np.isin(scene.census.aircraft[spared], scene.aircraft[victims])]
     places = np.concatenate([scene.present[victims], scene.census.places[spared]])
     count = min(_NEIGHBOURS, len(places))

@@ -11,18 +11,19 @@ from typing import Generic, NamedTuple, Self, TypeVar
 from skywatch.formats.alerts import Delivery, Notice
 from skywatch.formats.coverage import GapNotice
 from skywatch.formats.steps import decode_step
+from skywatch.formats.warnings import WarningNotice
 from skywatch.live.delivery.dispatch import REMEMBER_CLOSED_S, Dispatcher, Incident
 from skywatch.live.delivery.steps import DispatcherStep, advance, recover
 from skywatch.storage.log import Log
 from skywatch.storage.log.search import bisect_log
 
-RECENT_ALERTS = 5000
+RECENT_ALERTS, RECENT_NOTICES = 5000, 500
 """Kept in memory for each operator."""
 BATCH_ALERTS = 500
 _SCAN_STEPS = 4096  # reading this many in a row takes about as long as two bisections
 
 Fetch = Callable[[str, int], Awaitable[list[Delivery]]]
-_N = TypeVar("_N", Notice, GapNotice)
+_N = TypeVar("_N", Notice, GapNotice, WarningNotice)
 
 
 class Counts(NamedTuple):
@@ -52,6 +53,9 @@ class SavedAlerts:
         self._recent: dict[str, deque[Delivery]] = defaultdict(lambda: deque(maxlen=RECENT_ALERTS))
         self.events = SavedNotices(self, state.areas.seqs, lambda s: (s.notices, s.notice_seqs))
         self.gaps = SavedNotices(self, state.gaps.seqs, lambda s: (s.gaps, s.gap_seqs))
+        self.warnings = SavedNotices(
+            self, state.warnings.seqs, lambda s: (s.warnings, s.warning_seqs)
+        )
         self._counts = {0: Counts({}, {}, {})}
         self.grown = asyncio.Event()
 
@@ -67,6 +71,7 @@ class SavedAlerts:
             advance(self.state, step)
             self.events.take(step)
             self.gaps.take(step)
+            self.warnings.take(step)
             for delivery in step.deliveries:
                 for operator in delivery.seqs:
                     self._recent[operator].append(delivery)
@@ -144,7 +149,7 @@ class SavedAlerts:
 
 
 class SavedNotices(Generic[_N]):
-    """Of one kind. They are few, so only each operator's newest is kept in memory."""
+    """Of one kind. They are few, so only each operator's newest are kept in memory."""
 
     def __init__(
         self,
@@ -155,11 +160,12 @@ class SavedNotices(Generic[_N]):
         """`seqs` are the state's own. `in_step` gives a step's notices, and the seqs after it."""
         self._alerts, self._seqs = alerts, seqs
         self._in_step: Callable[[DispatcherStep], tuple[list[_N], dict[str, int]]] = in_step
-        self._newest: dict[str, _N] = {}
+        self._newest: dict[str, deque[_N]] = defaultdict(lambda: deque(maxlen=RECENT_NOTICES))
 
     def take(self, step: DispatcherStep) -> None:
         for notice in self._in_step(step)[0]:
-            self._newest |= dict.fromkeys(notice.seqs, notice)
+            for operator in notice.seqs:
+                self._newest[operator].append(notice)
 
     def last(self, operator: str) -> int:
         return self._seqs.get(operator, 0)
@@ -169,8 +175,8 @@ class SavedNotices(Generic[_N]):
         alerts, in_step = self._alerts, self._in_step
         while self.last(operator) <= seq:
             await alerts.grown.wait()
-        if (newest := self._newest.get(operator)) and newest.seqs[operator] == seq + 1:
-            return [newest]
+        if (newest := self._newest[operator]) and newest[0].seqs[operator] <= seq + 1:
+            return [notice for notice in newest if notice.seqs[operator] > seq]
         number = await alerts.first_step(lambda step: in_step(step)[1].get(operator, 0) > seq)
         notices, _ = in_step(decode_step((await alerts.log.get(number)).data))
         return [notice for notice in notices if notice.seqs.get(operator, 0) > seq]

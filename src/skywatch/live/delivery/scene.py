@@ -36,6 +36,7 @@ class Scene:
         self.learned = np.array([each.learned or each.spell.since for each in followed])
         self.last_seen = np.array([each.last_seen for each in spells])
         self.is_spoofed = np.array([each.effect == "spoofed" for each in spells], bool)
+        self.is_degraded = np.array([each.effect == "degraded" for each in spells], bool)
         self.has_recovered = np.array([each.ending == "recovered" for each in spells], bool)
         self.is_witnessed = np.array([each.witnessed for each in spells], bool)
         self.seen_to_begin = np.array([each.seen_to_begin for each in spells], bool)

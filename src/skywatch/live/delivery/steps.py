@@ -28,6 +28,8 @@ def advance(state: Dispatcher, step: Step[Any]) -> None:
         state.areas.note(notice)
     for gap in step.gaps:
         state.gaps.note(gap)
+    for warning in step.warnings:
+        state.warnings.note(warning)
     state.save(spells_in(step), step.time)
 
 

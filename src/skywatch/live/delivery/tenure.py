@@ -17,8 +17,10 @@ from skywatch.formats.steps import Position
 from skywatch.live.delivery import heartbeat, source, steps
 from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.delivery.excerpts import DELAYED_S, Excerpt, Query
+from skywatch.live.delivery.forecasts import addressed
 from skywatch.live.delivery.passes import PassCounter, add_up_days
 from skywatch.live.delivery.region_cells import RegionCells
+from skywatch.live.delivery.regions import Regions
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.spells import QUIET_S, Spells
 from skywatch.storage.log import Log, Trimmed, Writer
@@ -82,6 +84,7 @@ class Tenure:
             group.create_task(self._read())
             group.create_task(self._review())
             group.create_task(self._locate_sources())
+            group.create_task(self._forecast())
             group.create_task(self._passes.save(self._node.store))
             group.create_task(add_up_days(self._node.store))
             group.create_task(self._watch_coverage())
@@ -118,10 +121,25 @@ class Tenure:
         watch = self._dispatching.watch
         while True:
             await asyncio.sleep(REVIEW_S)
-            if name := next(iter(watch.footprints.unlocated), None):
-                footprint = watch.footprints.unlocated.pop(name)
+            if name := next(iter(watch.outlooks.unfitted), None):
                 with _sparing_alerts():
-                    watch.place_source(name, await asyncio.to_thread(source.locate, footprint))
+                    flights = await asyncio.to_thread(watch.outlooks.unfitted.pop(name))
+                    watch.place_source(name, await asyncio.to_thread(source.fit, flights))
+
+    async def _forecast(self) -> None:
+        jobs, regions, version = self._dispatching.watch.outlooks.forecasts, Regions([]), -1
+        while True:
+            await asyncio.sleep(REVIEW_S)
+            while name := next(iter(jobs), None):
+                with _sparing_alerts():
+                    warnings, registry = (
+                        await asyncio.to_thread(jobs.pop(name)),
+                        self._node.registry,
+                    )
+                    if warnings and version != registry.version:
+                        version, operators = registry.version, [*registry.operators.values()]
+                        regions = await asyncio.to_thread(Regions, operators, regions)
+                    self._dispatching.warn(addressed(warnings, regions))
 
     async def _watch_coverage(self) -> None:
         gaps, regions = self._state.gaps, RegionCells()

@@ -26,21 +26,30 @@ class Census:
     """Each aircraft that has been counted of late, in the order of their addresses."""
 
     def __init__(self, counts: list[tuple[float, Array]]) -> None:
-        rows = join([each for _, each in reversed(counts)], FIXED)
+        self._rows = rows = join([each for _, each in reversed(counts)], FIXED)
         times = np.repeat([time for time, _ in reversed(counts)], [len(e) for _, e in counts[::-1]])
-        order = np.argsort(rows["aircraft"], kind="stable")
-        self.aircraft, firsts, counted = np.unique(
-            rows["aircraft"][order], return_index=True, return_counts=True
-        )
-        new, old = order[firsts], order[firsts + counted - 1]
-        self.time, newest = times[new], rows.take(new)
-        self.places = _points(newest["lat"], newest["lon"])
-        flown = self.places - _points(rows["lat"][old], rows["lon"][old])
-        self.km_s = flown / np.maximum(self.time - times[old], 1.0)[:, None]
-        self.altitude_m = np.where(newest["altitude_m"] == 0, np.nan, newest["altitude_m"])
+        # Sorting plain numbers is several times quicker than sorting rows by them.
+        keys = np.sort(rows["aircraft"].astype(np.int64) << 32 | np.arange(len(rows)))
+        firsts = np.flatnonzero(np.diff(keys >> 32, prepend=-1))
+        lasts = np.append(firsts, len(keys))[1:] - 1
+        new, self._old = keys[firsts] & 0xFFFFFFFF, keys[lasts] & 0xFFFFFFFF
+        self.aircraft, self.time, self._newest = keys[firsts] >> 32, times[new], rows.take(new)
+        self._flown_s, newest = np.maximum(self.time - times[self._old], 1.0), self._newest
+        self.places, self.altitude_m = _points(newest["lat"], newest["lon"]), _altitudes_m(newest)
         self.is_clean = newest["clean"] | (newest["heard_lat"] == 0)  # earlier engines did not say
-        heard = _points(newest["heard_lat"], newest["heard_lon"])
-        self.heard = np.where(newest["heard_lat"][:, None] == 0, np.nan, heard)
+
+    def motion(self, rows: Array) -> Array:
+        """Returns how these aircraft's places and altitudes change each second."""
+        old = self._rows.take(self._old[rows])
+        flown = self.places[rows] - _points(old["lat"], old["lon"])
+        climbed_m = np.nan_to_num(self.altitude_m[rows] - _altitudes_m(old))
+        return np.asarray(np.c_[flown, climbed_m] / self._flown_s[rows, None])
+
+    def heard(self, rows: Array) -> Array:
+        """Returns where a hearer of each of these aircraft is, or NaN."""
+        own = self._newest.take(rows)
+        heard = _points(own["heard_lat"], own["heard_lon"])
+        return np.where(own["heard_lat"][:, None] == 0, np.nan, heard)
 
 
 class Traffic:
@@ -70,3 +79,7 @@ class Traffic:
 
 def _points(lat: Array, lon: Array) -> Array:
     return points(np.column_stack([lat, lon]))
+
+
+def _altitudes_m(rows: Array) -> Array:
+    return np.where(rows["altitude_m"] == 0, np.nan, rows["altitude_m"])

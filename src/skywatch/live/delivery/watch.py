@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from skywatch.base import edition
 from skywatch.base.jit import Array
 from skywatch.formats.alerts import AreaEvent, EventNews, Extent, Notice
 from skywatch.formats.spells import Spell
@@ -15,14 +16,15 @@ from skywatch.live.delivery import grouping
 from skywatch.live.delivery.crossings import Crossings
 from skywatch.live.delivery.crowds import BURST_S
 from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.footprints import Footprints
 from skywatch.live.delivery.grouping import RIPE_S, SAME_STROKE_S, Source
+from skywatch.live.delivery.outlooks import Outlooks
 from skywatch.live.delivery.renewals import Renewal, renewal_by, renewal_of
 from skywatch.live.delivery.scene import Scene
-from skywatch.live.delivery.source import Region
+from skywatch.live.delivery.source import Fit
 from skywatch.live.delivery.spells import Followed
 from skywatch.live.delivery.stories import Story, falsehood
 from skywatch.live.delivery.strays import find_strays
+from skywatch.migrations.footprints import Footprints
 
 _RETELL_S = 5.0  # an event that goes on unchanged is saved this often
 _GLANCED = 32  # of an event's members, to judge a newcomer by
@@ -39,7 +41,7 @@ class Watch:
         self.notices: list[Notice] = []
         self.joined: list[Spell] = []  # whose event has changed
         self.strayed: list[str] = []  # incidents that have been sent elsewhere than their event's
-        self.footprints = Footprints()
+        self.outlooks, self.footprints = Outlooks(), Footprints()
         self._scene: Scene | None = None  # the last that was grouped
         self._crossings: dict[str, Crossings] = {}
         self._tried: dict[str, float] = {}  # when each spell that is in no event was last tested
@@ -85,13 +87,14 @@ class Watch:
             self._read(scene, source, now, is_last=True)
             self._end(source.name, now)
 
-    def place_source(self, name: str, found: Region) -> None:
+    def place_source(self, name: str, fit: Fit) -> None:
         if event := self._areas.going_on(name):
-            where = {f"source_{each}": getattr(found, each) for each in grouping.Area._fields}
-            self._tell(event.news, where)
+            self.outlooks.fits[name] = fit
+            self._tell(event.news, {f"source_{n}": at for n, at in fit.region._asdict().items()})
 
     def _end(self, name: str, now: float) -> None:
         self._crossings.pop(name, None)
+        self.outlooks.forget(name)
         self.footprints.forget(name)
         self.notices += self._areas.end(name, now)
 
@@ -252,7 +255,9 @@ class Watch:
         reading = self._crossings[name].read(scene, source, (each.area for each in others))
         until = summary.spoofed_until
         spells = [scene.spells[row] for row in members.tolist()]
-        self.footprints.take(scene, name, reading.affected)
+        self.outlooks.take(scene, source)
+        if edition.in_force < 3:
+            self.footprints.take(scene, name, reading.affected)
         if reading.seen:
             until = max(until, reading.seen)
         elif reading.released and (not news.calm or abs(reading.released - until) <= BURST_S):

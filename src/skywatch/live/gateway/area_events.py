@@ -6,10 +6,13 @@ An event is described from all its aircraft, but an operator is shown only its o
 import asyncio
 from typing import Any
 
+import msgspec
 from aiohttp import web
 from msgspec.structs import asdict, replace
 
 from skywatch.formats.alerts import AreaEvent
+from skywatch.formats.warnings import AHEAD_S
+from skywatch.live.delivery.crowds import BURST_S
 from skywatch.live.delivery.stories import Story, summarise
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.airspace import CHARTS
@@ -26,6 +29,10 @@ EVENT = r"/v1/area-events/{area_event:area-[0-9a-f]{6}-[0-9]{1,10}}"
 
 routes = web.RouteTableDef()
 REPORTS = web.AppKey("reports", Queue)
+
+
+class _Unfiltered(msgspec.Struct):
+    pass
 
 
 @routes.get("/v1/area-events" + GEOJSON)
@@ -89,6 +96,29 @@ async def report(request: web.Request) -> web.Response:
     if request.match_info["geojson"]:
         return json_response(await maps.call(forms.as_geojson, made), "application/geo+json")
     return json_response(made)
+
+
+@routes.get("/v1/warnings")
+async def warnings(request: web.Request) -> web.Response:
+    """Those that stand: the aircraft still has its fix, and the source is not known to be off."""
+    gateway = request.app[GATEWAY]
+    operator, _ = (await gateway.operator(request)).id, read_query(request, _Unfiltered)
+    state, since = gateway.alerts.state, gateway.node.now() - AHEAD_S
+    own = [
+        e for e in state.warnings.recent.values() if operator in e.seqs and e.warning.issued > since
+    ]
+    struck = {
+        each.aircraft: each.since for each in state.spells.values() if each.effect != "degraded"
+    }
+    standing = [
+        each.for_operator(operator)
+        for each in own
+        if (event := state.areas.going_on(each.warning.area_event))
+        and not event.news.calm
+        and struck.get(each.warning.aircraft, 0.0) < each.warning.issued - BURST_S
+    ]
+    head = dated(gateway) | {"seq": gateway.alerts.warnings.last(operator)}
+    return json_response(head | {"warnings": standing})
 
 
 async def _find(

@@ -513,6 +513,31 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Stream" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/warnings:
+    get:
+      summary: The aircraft that are expected to fly into interference within five minutes
+      responses:
+        "200":
+          description: The warnings that stand, oldest first, and the `seq` of the operator's last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [warnings, seq]
+                properties:
+                  warnings: { type: array, items: { $ref: "#/components/schemas/Warning" } }
+                  seq: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/warnings/notices:
+    get:
+      summary: Follow the warnings
+      description: >
+        Event `warning` holds a Warning with its `seq`, which is also the event id. These are numbered
+        apart from alerts and other notices. Without Last-Event-ID the stream starts from now.
+      parameters: [{ $ref: "#/components/parameters/LastEventId" }]
+      responses:
+        "200": { $ref: "#/components/responses/Stream" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/marks:
     post:
       summary: Acknowledge, dismiss or leave a note on incidents, area events and gaps, as a person
@@ -902,6 +927,23 @@ components:
     Next:
       type: [number, "null"]
       description: If the window holds more, the `since` to ask with next; with `order=newest`, the `until`.
+    Warning:
+      type: object
+      required:
+        [seq, aircraft, area_event, issued, lat, lon, altitude_ft, chance, expected, expected_lat,
+         expected_lon]
+      properties:
+        seq: { type: integer }
+        aircraft: { type: string }
+        area_event: { type: string }
+        issued: { type: number }
+        lat: { type: number, description: Where it was then. }
+        lon: { type: number }
+        altitude_ft: { type: [integer, "null"] }
+        chance: { type: number, description: That it is struck within five minutes if it flies straight on. }
+        expected: { type: number, description: When and where that is most likely. }
+        expected_lat: { type: number }
+        expected_lon: { type: number }
     AreaEvent:
       type: object
       required:
@@ -920,6 +962,7 @@ components:
         source_lat: { type: [number, "null"], description: Of a 95% circle round the transmitter. }
         source_lon: { $ref: "#/components/schemas/Maybe" }
         source_radius_km: { $ref: "#/components/schemas/Maybe" }
+        source_all_round_radius_km: { $ref: "#/components/schemas/Maybe" }
         renewal: { enum: [grew, moved, resumed, spoofs, jams, null], description: Why it was last renewed. }
         spoofed_count: { type: [integer, "null"] }
         renewed: { type: [number, "null"], description: A mark from before this has lapsed. }

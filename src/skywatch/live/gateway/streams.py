@@ -65,6 +65,12 @@ async def gaps(request: web.Request) -> web.StreamResponse:
     return await _notices(request, Source(b"gap", saved.last, saved.after, newest_map.is_overdue))
 
 
+@routes.get("/v1/warnings/notices", allow_head=False)
+async def warnings(request: web.Request) -> web.StreamResponse:
+    saved = request.app[GATEWAY].alerts.warnings
+    return await _notices(request, Source(b"warning", saved.last, saved.after))
+
+
 async def _notices(request: web.Request, source: Source) -> web.StreamResponse:
     operator, event_id = await stream_operator(request), _last_seq(request, "a notice's")
     gateway = request.app[GATEWAY]

@@ -9,7 +9,7 @@ from skywatch.formats.alerts import AreaEvent
 from skywatch.formats.reports import Account, Flight
 from skywatch.formats.spells import Spell
 from skywatch.live.airspace.chart import Chart
-from skywatch.live.delivery.source import locate
+from skywatch.live.delivery.source import Region, locate
 from skywatch.live.gateway.reports.notam import draft_notam
 
 NEW_FLIGHT_S: Final = 1800.0
@@ -23,7 +23,7 @@ def make_report(
 ) -> dict[str, Any]:
     """All regions' spells give its area, levels and source. Only the operator's are listed.
 
-    The account has its footprint, and the flights that editions 1 and 2 saved.
+    The account has the flights and the footprint that editions 1 and 2 saved.
     """
     area = event.struck_lat, event.struck_lon, event.struck_radius_km
     levels_ft = [level for each in spells for level in _struck_at_ft(each)]
@@ -38,13 +38,19 @@ def make_report(
         "area": dict(zip(_CIRCLE, area, strict=True)),
         "lowest_ft": min(levels_ft, default=None),
         "highest_ft": max(levels_ft, default=None),
-        "source": account.footprint and locate(account.footprint)._asdict(),
+        "source": _source(event, account),
         "flights": [_told(f, own.get(f.aircraft, [])) for f in flights if operator in f.operators],
     }
     report |= chart.event_names(operator, event, spells)
     sent = chart.event_names(operator, event, [s for s in spells if operator in s.operators])
     home = next((each["id"] for each in sent["airspace"] if each["kind"] == "fir"), "")
     return report | {"notam": draft_notam(report, home)}
+
+
+def _source(event: AreaEvent, account: Account) -> dict[str, float] | None:
+    if event.source_all_round_radius_km is not None:
+        return {name: getattr(event, f"source_{name}") for name in Region._fields}
+    return locate(account.footprint)._asdict() if account.footprint else None
 
 
 def _struck_at_ft(spell: Spell) -> tuple[int, ...]:

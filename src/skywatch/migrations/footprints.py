@@ -1,4 +1,7 @@
-"""Where an event's aircraft are at one time, and the spared ones around them."""
+"""Where an event's aircraft are at one time, and the spared ones around them.
+
+Editions 1 and 2 save this, since the last release's gateways fit a report's source to it.
+"""
 
 import math
 from typing import Final
@@ -20,18 +23,16 @@ _FRESH_S: Final = 60.0
 class Footprints:
     def __init__(self) -> None:
         self.new: dict[str, Footprint] = {}  # by event: those that are yet to be saved
-        self.unlocated: dict[str, Footprint] = {}  # and those that have given no source yet
         self._struck: dict[str, int] = {}
 
     def take(self, scene: Scene, name: str, affected: Array) -> None:
         rows = affected[scene.last_placed[affected] > scene.judged - _FRESH_S]
         if scene.is_counted and len(rows) >= max(FEWEST, _GROWTH * self._struck.get(name, 0)):
             self._struck[name] = len(rows)
-            self.new[name] = self.unlocated[name] = _footprint(scene, rows)
+            self.new[name] = _footprint(scene, rows)
 
     def forget(self, name: str) -> None:
         self._struck.pop(name, None)
-        self.unlocated.pop(name, None)
 
 
 def _footprint(scene: Scene, rows: Array) -> Footprint:
