@@ -75,6 +75,25 @@ We ran each release's dispatcher on two simulated attacks, and had the other fol
 
 One thing is lost. If an old dispatcher takes over from a new one and saves a checkpoint, the spells without a fix that end meanwhile are never told to have ended.
 
-## Not built
+## A second pass
 
-Warning of the aircraft that will enter an event's area. The census has their positions and courses, and the transmitters of [the source's fit](locating-sources.md) give each a chance of being struck.
+Of 251 sources in 150 tuning worlds, 25 missed "exactly one event, within 10 s".
+
+| cause | misses | what was done |
+| --- | --- | --- |
+| A small source that was already on, or whose fifth victim came late | about 14 | A standing crowd is tested 30 times less strictly, since it changes slowly and so gives chance fewer tries. That cured one, and made two others sooner. |
+| A drag or a spoof that was already on, whose alerts come only once clocks are learned | 4 | Nothing: no event can come before its spells. |
+| One stroke cut in two by a chance gap, and merged after both had notices | 2 | Nothing: see below. |
+| Two sources that overlap, or that came on together | about 5 | Nothing. |
+
+**Small sources are at the floor of the noise.** We took each 5 s of 25 look-alike worlds, and the moment at which each missed source was due, and scored the densest standing crowd. The look-alikes' worst scored 6.0 nats. The missed sources scored 3.5 to 10.7, and most were under 8.
+A Bayes factor over transmitters, with heights and graded edges, separated them no better: 3.8 against 1.4 to 6.0. So most of these can be had only with false events.
+
+| also tried | result |
+| --- | --- |
+| A lone spell joins only if 2 of its 24 nearest neighbours are the event's victims, or 8 if it may have switched ADS-B off | Kept. Formations that switched off no longer outnumber a small event's victims. |
+| Give a lone spell to the event with the most victims among its neighbours | The larger event took a smaller one's victims, and so grew. Two more worlds of 18 missed. |
+| Ask twice the evidence to part a stroke that one horizon holds | It cured one of the two, and joined two staged sources with 120 km of clean traffic between them. |
+| Part a stroke more readily if it is wider than a horizon | It was cut, announced twice, and merged again. |
+
+The other changes have their own files: [strays](bugs/event-swallows-spoof.md), [backlogs](bugs/jam-in-backlog-unlisted.md), [neighbours](bugs/neighbour-keeps-event-open.md), [shared events](bugs/faint-sources-share-event.md), [the source](locating-sources.md#flights) and [warnings](warnings.md).

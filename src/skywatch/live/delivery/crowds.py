@@ -27,6 +27,7 @@ BURST_S: Final = 5.0
 _WITHIN_S = np.array([3.0, 15.0, 60.0, 180.0, 450.0])  # of one another, that several may have begun
 _CHANCES = 2 * SPELLS_PER_S * np.append(3.0 / np.array([1000, 100, 16, 4]), _WITHIN_S)
 _SPOOFS_PER_HOUR = 0.4  # unless the sky shows more; lone spoofs are rarer than lost fixes
+_FEWER_TRIES = 30.0  # those that stand change slowly, so chance has fewer tries at a crowd of them
 _OF_ALTITUDE = 0.5
 _PRIOR_SPELLS = 3.0
 _TROUBLED = 8.0  # chance is up to this many times likelier, if the rest of the sky shows that
@@ -85,7 +86,8 @@ def _trials(scene: Scene, seed: int, free: Array) -> Iterator[tuple[float, Array
     if (is_known := scene.is_placed | scene.is_tracked)[seed]:
         others_km = length(census.places[spared] - scene.present[seed])
         circles = _Circles(scene, seed, scene.present, others_km, count)
-        yield circles.densest(free & is_known, STEADY_SHARE)
+        chance, rows = circles.densest(free & is_known, STEADY_SHARE)
+        yield chance / _FEWER_TRIES, rows
     # Receivers crowd in towns, so those that are only heard are set against where others are heard.
     heard_km = length(census.heard(spared) - scene.heard[seed]) - _HEARD_BLUR_KM
     unheard_km = length(census.places[spared] - scene.heard[seed]) - _UNHEARD_BLUR_KM
