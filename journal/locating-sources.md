@@ -55,4 +55,26 @@ Each cell has the median error, the share inside the region, and its median radi
 **Wrong guess.** We took the horizon for certain. A sharp disc with no heights was then explained as a horizon, and put 159 km out in a radius of 81. Lifting the horizon without limit cured that, and widened the median region from 125 to 194 km.
 
 The aim was 30 km in a radius of 100 for an all-round source. It is met in the plain worlds for the error, and not in the simulator's, where receivers differ by 4 dB and many sources stand at the edge of coverage.
-The fit still sees one moment. Where each flight crossed the edge would take out its own receiver's weakness, and is the next thing to try.
+That fit saw one moment.
+
+## Flights
+
+Each flight has a receiver that bears some level. So one that was spared never met more on its whole way, and one that was struck first met more just there. The dispatcher now counts the traffic round an event every 30 s while its source is on.
+A flight gives up to three places where it was spared, and one where it was struck. The event is fitted again whenever its age has doubled, and once more when it stops. A report reads the event's own circle, so a gateway fits nothing, and edition 3 saves no footprint.
+
+These were used to choose: 51 `inland` and 13 `coast` all-round sources and 18 beamed ones, each on for two to ten minutes. Each cell has the median error, the median radius and the share inside it.
+
+| fit | inland | coast | beamed | seconds |
+| --- | --- | --- | --- | --- |
+| flights; one region over both kinds, by their odds | 47; 93; 92% | 55; 87; 85% | 14 of 18 inside | 0.43 |
+| and the airframe's belly, and unknown refraction | 46; 90; 92% | 54; 92; 92% | 15 of 18 | 0.56 |
+| the same, with 250 aircraft's worth in place of 60 | 43; 78; 92% | 43; 81; 100% | 14 of 18 | 1.08 |
+| a narrower prior on the edge, with 150 aircraft's worth | 45; 81; 94% | 47; 85; 100% | 98; 157; 89% | |
+| the same with 60, and **a beam at least one in four for the region** | 45; 106; 96% | 51; 124; 100% | 92; 155; 83% | |
+| the same, with a region that holds if it is surely beamed | 45; 121; 96% | 51; 139; 100% | 92; 172; 83% | |
+
+**Beams now show, a little.** The log of the odds for one is 0.3 at the median where there is one, and −1.8 where there is none. That was not enough to trust. A sharp beam in a test got odds of 1 in 20, and was put 160 km out in a radius of 61. So the flights may make a beam likelier for the region, and never less likely.
+
+**Wrong guess.** We expected crossings to halve the error at once. In ten minutes an aircraft flies only 140 km, and most victims are those of the first stroke. The error of a strong source then comes from hills that lower its horizon on one side, which looks just like a transmitter further the other way. Half an hour of traffic helps: four all-round sources inland were put 13 to 32 km out.
+
+**Not tried.** Where flights regain their fix, and the step from degraded to lost.

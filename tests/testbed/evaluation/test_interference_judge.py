@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from skywatch.formats.warnings import warning_table
 from skywatch.testbed.simulator.scenario import SCENARIOS, Source
 from skywatch.testbed.simulator.simulation import START
 
@@ -27,7 +28,7 @@ def world():
 
 
 def event(name, opened_s=ON_S + 5, merged_into=None):
-    times = dict.fromkeys(("spoofed_from", "spoofed_until"), START + ON_S)
+    times = dict.fromkeys(("spoofed_from", "spoofed_until", "issued"), START + ON_S)
     circle = {"struck_lat": 48.0, "struck_lon": 10.0, "struck_radius_km": 100.0, "source_lat": None}
     told = {"area_event": name, "opened": START + opened_s, "merged_into": merged_into}
     return {**told, **times, **circle, "ending": None}
@@ -46,6 +47,7 @@ def judged(tmp_path, monkeypatch):
         ]
         pq.write_table(pa.Table.from_pylist(spells), tmp_path / "spells.parquet")
         pq.write_table(pa.Table.from_pylist(events), tmp_path / "area_events.parquet")
+        pq.write_table(warning_table([]), tmp_path / "warnings.parquet")
         return importlib.import_module("interference_judge").Judge(world(), tmp_path).findings()
 
     return judge
@@ -72,6 +74,12 @@ def test_a_source_without_one_prompt_event_fails(judged, east):
 
 def test_two_sources_in_one_event_are_found(judged):
     assert judged([event("both")], lambda spell: by_source(spell) and "both").samples[APART] == [0]
+
+
+def test_an_event_that_ends_while_its_source_is_on_is_found(judged):
+    early = event("east") | {"ending": "recovered"}
+    (fault,) = judged([event("west"), early], by_source).faults
+    assert fault == "the event of source 1 ended while it was on"
 
 
 def test_an_event_of_broken_receivers_is_false(judged):
