@@ -36,6 +36,7 @@ test: install
 faults: install
 	$(BIN)/python -m tests.faults local --out run/faults --jobs $(JOBS)
 	$(BIN)/python -m tests.faults bugs --out run/faults --jobs $(JOBS)
+	$(BIN)/python -m tests.faults.pairs --out run/pairs --jobs $(JOBS)
 
 lint: install
 	$(BIN)/ruff check .
