@@ -1,6 +1,6 @@
 # At a large network's start, clocks can believe a shared offset
 
-**Open.** It is now small, and within what the clocks state. Known from reading the code: twelve districts are surveyed a second, and the rest acquired clocks meanwhile.
+**Open.** It is now small, and nearly always within what the clocks state. Known from reading the code: twelve districts were surveyed a second, and the rest acquired clocks meanwhile.
 
 **Fix.** A district that has too few clocks acquires none until its first survey. With 108 districts, 95% of clocks come about 2 s later.
 
@@ -57,4 +57,20 @@ A first clearing seeks an offset, as above. The lapse after 12 s stays.
 
 A third seed had 4, within 1.5 sigmas. Three honest worlds had none, so what is left is still the offset's doing.
 
-Tests: three in tests/core/learning/clocks/test_offsets.py. Another, that none is ever so far out, is expected to fail.
+## Decided on a second of traffic
+
+That world was a kind one. On twelve fresh seeds, five had comparisons beyond three sigmas. We logged every survey, and all the wrong findings were made in the first round, from 24 to 215 differences.
+
+- A district was cleared, for good, since 22 of its 29 differences fitted. With 1,300 of them, 60% did. A first clearing now needs two standard errors over the three quarters.
+- Where no offset could be found yet, a few aircraft were sifted out as the honest ones. Sifting now waits for 3 s after a district's first try.
+
+Our first try left a hole: a district that was not surely honest could still be released as honest but for its suspects.
+
+| 18 more fresh worlds, as in the first row above | comparisons over 500 m out | between tied clocks | and beyond three sigmas |
+| --- | --- | --- | --- |
+| before | 735 | 370 | 138 |
+| now | 283 | 26 | 2 |
+
+Those that are not tied come in the second or two after young islands merge, and the engine allows them 6 km. Twelve honest worlds had two comparisons over 500 m out, before and after.
+
+Tests: three in tests/core/learning/clocks/test_offsets.py. Another, that none is ever so far out, is expected to fail on seed 9653.

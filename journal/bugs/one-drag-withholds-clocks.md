@@ -12,4 +12,6 @@ The test also fired twice on honest traffic in that run.
 
 Counters that are all 0.2% fast or 1.7% slow are caught as before. In 40 s from a cold start, 1 of 12 such worlds with 25 receivers gave a clock at some moment, and 8 of 12 with eight receivers. So a thin network can hardly tell.
 
+**Again, by a jam.** With four of 16 aircraft thrown 900 km, half of the differences were theirs, and seven sound clocks were withheld. A test of regions met it. Suspects now have a say only if too few others are left.
+
 Test: tests/core/learning/clocks/test_misscaled.py.

@@ -146,7 +146,7 @@ class Surveyor:
             self._note(traffic, fit.no_offset(traffic), now)
             district.cleared, district.offset_until = True, -np.inf
             district.failures, district.due = 0, now + _ROUTINE_EVERY_S
-        elif enough and (found := _offsets(traffic, district)):
+        elif enough and (found := _offsets(traffic, district, now)):
             self._note(traffic, found, now)
             if not district.cleared and district.offset_until == -np.inf:
                 forget_lines(tracks, district.receivers, now)
@@ -167,14 +167,18 @@ class Surveyor:
 
 
 def _is_borne_out(traffic: Traffic, district: _District) -> bool:
-    """Most differences are blind to an offset of a kilometre, so a first clearing seeks one."""
-    return fit.is_honest(traffic) and (district.cleared or not fit.shared_offset(traffic))
+    """A first clearing is for good."""
+    return fit.is_honest(traffic) if district.cleared else fit.is_surely_honest(traffic)
 
 
-def _offsets(traffic: Traffic, district: _District) -> fit.Offsets | None:
-    """Clocks that are vouched for tell the honest aircraft from the rest by themselves."""
-    found = fit.shared_offset(traffic)
-    return fit.honest_few(traffic) if district.starved and not found else found
+def _offsets(traffic: Traffic, district: _District, now: float) -> fit.Offsets | None:
+    """Clocks that are vouched for tell the honest aircraft from the rest by themselves.
+
+    Before an offset that all share can be found, some of them seem to bear each other out.
+    """
+    found, is_early = fit.shared_offset(traffic), now < district.first_tried + _FOLLOW_EVERY_S
+    may_sift = district.starved and (district.cleared or not is_early)
+    return fit.honest_few(traffic) if may_sift and not found else found
 
 
 def _members(district: _District, tracks: Array, now: float) -> Array:
