@@ -35,7 +35,7 @@ Six copies a second at peak were tried too. They saved a fifth of the samples, b
 Samples stay well above their floor because one needy receiver brings five other copies with it.
 
 Overlapping regional calibrators were not built. One process now has room for about twice this network, and regions would
-add seams between their time scales.
+add seams between their time scales. [They have been since](learning-by-place.md).
 
 ## A cold start that never ended
 

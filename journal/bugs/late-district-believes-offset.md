@@ -73,4 +73,4 @@ Our first try left a hole: a district that was not surely honest could still be 
 
 Those that are not tied come in the second or two after young islands merge, and the engine allows them 6 km. Twelve honest worlds had two comparisons over 500 m out, before and after.
 
-Tests: three in tests/core/learning/clocks/test_offsets.py. Another, that none is ever so far out, is expected to fail on seed 9653.
+Tests: four in tests/core/learning/clocks/test_offsets.py. Another, that none is ever so far out, is expected to fail on seed 9653.
