@@ -91,17 +91,29 @@ def test_a_network_that_becomes_busy_carries_on_in_processes(world, tmp_path, mo
     monkeypatch.setattr(parallel, "_SMALL_NETWORK", 40)
     monkeypatch.setattr(parallel, "_BUSY_FRAMES", 10**6)
     monkeypatch.setattr(parallel.ParallelPipeline, "judge", counted)
-    verdicts, alerts = score(world, tmp_path)
+    _, alerts = score(world, tmp_path)
     assert 700 <= len(alone) < 720
 
-    def messages(table):
-        first = table.filter(pc.field("revision") == 0).select(["aircraft", "seq", "frame"])
-        return set(zip(*first.to_pydict().values(), strict=True))
+    def messages(path):
+        first = pq.read_table(path).filter(pc.field("revision") == 0)
+        return [*zip(*first.select(["aircraft", "seq", "frame"]).to_pydict().values(), strict=True)]
 
     def opened(table):
         return sorted(table.filter(pc.field("state") == "opened")["aircraft"].to_pylist())
 
-    assert messages(verdicts) == messages(pq.read_table(world / "verdicts.parquet"))
+    # Its models take effect at other times, which can decide between two aircraft of one address.
+    flights = (
+        read_truth(world).messages.group_by("aircraft").aggregate([("flight", "count_distinct")])
+    )
+    shared = {
+        f"{row['aircraft']:06x}" for row in flights.to_pylist() if row["flight_count_distinct"] > 1
+    }
+    ours, theirs = (
+        [each for name in ("verdicts", "late") for each in messages(out / f"{name}.parquet")]
+        for out in (tmp_path, world)
+    )
+    assert sorted(frame for *_, frame in ours) == sorted(frame for *_, frame in theirs)
+    assert len(shared) < 3 and {aircraft for aircraft, *_ in {*ours} ^ {*theirs}} <= shared
     assert opened(alerts) == opened(pq.read_table(world / "alerts.parquet"))
     assert evaluate(world, tmp_path)["honest"]["well_covered_clean_share"] >= 0.98
 

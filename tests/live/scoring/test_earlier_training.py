@@ -1,5 +1,6 @@
 """Samples pass between this release and the last, in both directions."""
 
+import asyncio
 from pathlib import Path
 
 import msgspec
@@ -23,7 +24,8 @@ async def notes_sent():
     async with bus.subscribe(FOR_CALIBRATOR) as inbox:
         sender = Sender(bus, Shard(0, 0, 1), lambda: NOW)
         await sender.send(NOW, SITES, one_message(3, 4), np.zeros(9, SPAN))
-        return [(await anext(inbox)).data, *(message.data for message in inbox.drain())]
+        await asyncio.sleep(0.05)  # each takes its own time on the way
+        return sorted((message.data for message in inbox.drain()), reverse=True)
 
 
 def taught(notes):

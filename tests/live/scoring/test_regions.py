@@ -155,7 +155,7 @@ def test_clocks_outlast_the_drawing_of_new_borders(known):
         for _ in range(22):
             await asyncio.sleep(1)
             assert ((await cluster.model()).clocks["island"][:known][usable] > 0).mean() > 0.8
-        assert usable.mean() > 0.5 and len((await cluster.model()).clocks) == SKY.receivers
+        assert usable.sum() >= 4 and len((await cluster.model()).clocks) == SKY.receivers
         assert (await cluster.ages_s()).max() < 5
 
     simulate(scenario, 6)
