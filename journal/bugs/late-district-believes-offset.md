@@ -62,7 +62,7 @@ A third seed had 4, within 1.5 sigmas. Three honest worlds had none, so what is 
 That world was a kind one. On twelve fresh seeds, five had comparisons beyond three sigmas. We logged every survey, and all the wrong findings were made in the first round, from 24 to 215 differences.
 
 - A district was cleared, for good, since 22 of its 29 differences fitted. With 1,300 of them, 60% did. A first clearing now needs two standard errors over the three quarters.
-- Where no offset could be found yet, a few aircraft were sifted out as the honest ones. Sifting now waits for 3 s after a district's first try.
+- Where no offset could be found yet, a few aircraft were sifted out as the honest ones. Sifting now waits for 500 differences, or for 3 s after a district's first try. The table is from before the 500 were added.
 
 Our first try left a hole: a district that was not surely honest could still be released as honest but for its suspects.
 

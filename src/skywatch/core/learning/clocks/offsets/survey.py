@@ -22,6 +22,7 @@ _ROUTINE_EVERY_S: Final = 10.0
 _LONGEST_WAIT_S: Final = 40.0
 _PATIENCE_S: Final = 15.0  # for a first result, before clocks are acquired without one
 _HELD_S: Final = 1.5  # no clock is acquired until the next call has decided again
+_AMPLE: Final = 500  # differences, in which a shared offset would have been found
 _SURVEYS_A_SECOND: Final = 12
 _FIRST_SURVEYS_A_SECOND: Final = 48
 """No clock comes before its district's first, and until then the calibrator has little to do."""
@@ -177,7 +178,8 @@ def _offsets(traffic: Traffic, district: _District, now: float) -> fit.Offsets |
     Before an offset that all share can be found, some of them seem to bear each other out.
     """
     found, is_early = fit.shared_offset(traffic), now < district.first_tried + _FOLLOW_EVERY_S
-    may_sift = district.starved and (district.cleared or not is_early)
+    is_ample = len(traffic.differences.miss_m) >= _AMPLE
+    may_sift = district.starved and (district.cleared or is_ample or not is_early)
     return fit.honest_few(traffic) if may_sift and not found else found
 
 
