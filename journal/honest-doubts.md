@@ -100,6 +100,19 @@ One against one is a draw, and to be silent in it loses the dragged aircraft as 
 
 Doubting a line by its teachers' mean misfit cured only one start of three, since that mean is made to ignore a few spoofed aircraft.
 
+## Young neighbours that share a rate
+
+When first surveys became quicker, the starved calibrator's test had one pair 617 m out at 4.5 sigmas. Against the truth, two groups of young clocks had parted at 20 m/s for 30 s, taught by two aircraft. Meanwhile one's stated bias *fell*, from 208 to 68 m.
+The doubt for two teachers starts again whenever other clocks place one of them, and here those had the same wrong rate.
+
+| five starved worlds, 1.1 million pairs | over 300 m and three sigmas |
+| --- | --- |
+| before | 11 |
+| a clock's wander, or twice that, for as long as nothing has placed its two aircraft | 9; 10 |
+| **a young clock's wander since a third aircraft vouched, up to 200 m** | 4 |
+
+Ten fresh coasts alerted 359 of 830 attacks in 5 s either way, with the same clean share.
+
 ## Where it stands
 
 At e6e97c64's calibrator, seeds 3000 to 3005 had 3 false incidents in 737 hours of thin coasts, none in 806 of cheap clocks, 1 in 537 at the edges of an attack, and none in 66 of cold starts. All were unconfirmed.

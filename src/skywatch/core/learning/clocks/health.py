@@ -136,15 +136,18 @@ def _describe(track: Record, now: float, clock: Record) -> None:
     clock.reading_s, clock.island_s, clock.rate = track.reading_s, track.island_s, track.rate
     clock.island, clock.vouched, clock.direct = track.island, vouched_at(track), track.direct
     clock.noise_m = math.sqrt(track.noise_m2 * (1.0 + _TAILS * track.outliers))
+    coasted_s, youth = now - clock.vouched + FRESH_S, 1.0 / (1.0 + track.lined_s / _KNOWN_S) ** 2
+    wander_m2_s3 = max(track.wander_m2_s3, _RESTLESS_M2_S3 * youth)
+    clock.wander_m_s = 1.5 * math.sqrt(track.rate_m2_s2 + wander_m2_s3 * coasted_s / 3.0)
+    # Young neighbours can share a wrong rate that two aircraft do not show, whoever places them.
+    run_m = clock.wander_m_s * (clock.vouched - track.vouched[VOUCHERS - 1])
+    led_m = max(_led_m(track), youth * min(run_m, _HONESTLY_LED_M))
     lasting_m2 = line_variance_m2(track, min(now, clock.vouched + 2.0)) + track.lag_m**2
     lasting_m2 += site_error_m(track) ** 2
-    clock.bias_m = math.sqrt(lasting_m2 + _led_m(track) ** 2 + _LEAST_BIAS_M**2)
+    clock.bias_m = math.sqrt(lasting_m2 + led_m**2 + _LEAST_BIAS_M**2)
     vantage.describe(track.vantage, math.sqrt(track.noise_m2), clock)
     unproven.describe(track, clock)
     ties.describe(track.ties, clock)
-    coasted_s = now - clock.vouched + FRESH_S
-    wander_m2_s3 = max(track.wander_m2_s3, _RESTLESS_M2_S3 / (1.0 + track.lined_s / _KNOWN_S) ** 2)
-    clock.wander_m_s = 1.5 * math.sqrt(track.rate_m2_s2 + wander_m2_s3 * coasted_s / 3.0)
 
 
 @inner
