@@ -18,7 +18,7 @@ from skywatch.live.learning import contributions
 from skywatch.live.learning.calibrator import _Student
 from skywatch.live.learning.enquiry import ask_calibrator
 from skywatch.live.learning.pool import dealt
-from tests.live.scoring.world import SKY, Cluster, receivers
+from tests.live.scoring.world import SKY, Cluster, receivers, sky
 from tests.storage.log.fake import MACHINES, now, simulate
 
 
@@ -198,6 +198,28 @@ def test_a_part_that_is_lost_on_the_way_spoils_no_later_one(monkeypatch):
 
     monkeypatch.setattr(contributions.Contributions, "_send", lossy)
     simulate(scenario, 8)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_after_random_faults_each_region_has_one_holder_and_no_honest_aircraft_an_incident(seed):
+    async def scenario(world):
+        cluster = Regional(world, known=SKY.receivers - seed % 3)
+        await asyncio.sleep(8)
+        teachers = [n for name, n in cluster.nodes.items() if name.startswith(("calib", "learn"))]
+        joining = Change(dict(enumerate(receivers())))
+        asyncio.get_running_loop().call_later(5, cluster.registry.apply, joining)
+        await world.torment(teachers, 10)
+        await asyncio.sleep(max(45 - now(), 15))
+        for role in Role.CALIBRATOR, Role.LEARNER:
+            views = (cluster.views[spec.name] for spec in cluster.layout.with_role(role))
+            held = " ".join(view.facts["regions"] for view in views).replace("-", "")
+            assert sorted(held.split()) == [*"012"]
+        alerted = {
+            int(each.aircraft, 16) for t in cluster.all_ticks() for each in t.outcome.incidents
+        }
+        assert alerted <= {episode.aircraft for episode in sky()[0].episodes}
+
+    simulate(scenario, seed)
 
 
 @pytest.mark.parametrize(
