@@ -87,4 +87,14 @@ Borders are a pure function of the list of sites, so nothing stores or agrees th
 
 The calibrators now study every sample for what they spent on some of them.
 
+**The doubled verdicts are not traced.** A local run with 17,000 receivers had two, both 6 s after its cold start and over 1,200 km from the border. With no cluster, 6,000 receivers had none, whole or in regions.
+After 1cf4b71c, which lets no early zero show a repeat, one more local run had none. That is too few to call them cured, and the whole was not run again.
+
+## An upgrade
+
+Three machines on one host ran d751e578 with 17,000 receivers and a live load, and were upgraded one at a time. Usable clocks never fell between our looks, across each restart, the finish, and a kill of one region's calibrator.
+Both regions had their own calibrators about 20 s after the finish, and 30 sampled verdicts replayed. The streams were not checked. That is one run.
+
+`score` wrote the same bytes for such a network on one core and on three.
+
 Tests: tests/core/learning/regions, and tests/live/scoring/test_regions.py.

@@ -2,7 +2,7 @@
 
 **Open.** Found by the growth runs: 0, 5 and 51 of 480,000 took over 5 s. It is untraced. Scorers now [trace each slow verdict](../cheap-lateness.md#tracing-slow-verdicts), and `bench` reports the stages, but growth has not been run on many machines with that.
 
-On one machine it did not show: none of 266,000 took over 3.9 s. In three runs of `peak` and `world` with no storage fault or overload, every verdict that spent over 5 s in one stage spent it in `feed`.
+On one machine it did not show: none of 266,000 took over 3.9 s, nor in [six later runs](../learning-by-place.md#in-a-cluster). In three runs of `peak` and `world` with no storage fault or overload, every verdict that spent over 5 s in one stage spent it in `feed`.
 The benchmark counts a frame as sent once its feeder's kernel has it. So a likely cause is a connection that the tunnel stalled, since TCP's doubling waits add up to 51 and then 102 s. That is a guess.
 
 On [24 machines at `world`](../world-runs.md#the-second-visit), none of about 200,000 timed verdicts took over 5 s while there was no fault. But that is only three minutes, too few to call it cured.
