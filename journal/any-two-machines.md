@@ -77,7 +77,7 @@ After that, one run of each, with a shard as busy as one of `peak` (60,000 recep
 | rests, and starts from the replicated checkpoint; machines killed | 19 s | nothing |
 | rests, and copies the writer's local checkpoints; machines frozen. Chosen. | 9 s | 30 MB from the writer, three times a minute |
 
-The second run shared its cores with tests, and replayed 45 s where the worst is 60. Replicating a checkpoint every 15 s was not built: it would send the same bytes to five disks.
+The run that took 19 s shared its cores with tests, but had only 45 s of input to run again, where the worst is 60. Replicating a checkpoint every 15 s was not built: it would send the same bytes to five disks.
 A standby that is only behind wakes no reserve, which would add to an overload. Standbys line up by hearing each other, since the fixed wait for each rank would have let two fence at once whenever the third was the writer.
 
 **Not measured: the same between distant data centres.** An answer of 128 KiB each round trip of 80 ms is only about twice the rate at which `peak` writes, so a reserve would have gained a second each second.

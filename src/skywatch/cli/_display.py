@@ -49,7 +49,9 @@ def print_status(status: ClusterStatus) -> None:
         )
     for alarm in status.alarms:
         _console.print(f"Alarm: {alarm}", style="yellow")
-    if status.ready:
+    if status.ready and status.may_fail == 0:  # as on one server
+        _console.print("Ready.", style="green")
+    elif status.ready:
         _console.print("Ready: the cluster could take a failure at full speed.", style="green")
     else:
         _console.print("Not ready:", *status.problems, sep="\n  ", style="red")
