@@ -118,6 +118,24 @@ Not tried: owing no look for copies that nothing dates, or where a dozen prompt 
 Tests: tests/core/engine/test_late.py, test_looks_owed.py, test_look_parties.py and test_bad_fixes_in_backlogs.py;
 tests/live/scoring/test_second_looks.py, under simulated faults; and tests/cluster/test_second_look.py, on real processes.
 
+## Why a cut owed so many
+
+After a data centre was cut off for 60 s, 127 of 900 aircraft were owed a look, though every receiver had fed another one throughout. The returning node handed over its own copies of receptions that had been judged long before, and they counted as late.
+An aircraft is spared a look only by fine verdicts, which a thinly heard one never has. Now a copy that the engine knows for the same reception is no news.
+
+| one world of 120 aircraft, and a fault of 60 s | owed a look: before | after |
+| --- | --- | --- |
+| two connections each, and one node cut off | 48 | 9 |
+| the same, frozen | 48 | 9 |
+| cut off, and a fifth of the feeds have no counter | 60 | 32 |
+| frozen, and a fifth have none | 108 | 84 |
+| one connection each, and a third cut off | 66 | 66 |
+
+The same 13 aircraft were alerted in each. Only a counter shows that two copies are one reception, and the engine remembers those for about a minute.
+
+**A look's memory is still not bounded well.** By calculation, one of 1.7 GiB is six compressed parties of 5 million receptions, and three copies of the one at work. Smaller parties would not help at a hub, where the teachers alone are that large.
+Untried: keeping only the best hearers' copies of the teachers there.
+
 ## The rules, and what they cost
 
 | step | rule |

@@ -69,3 +69,21 @@ The code is in b0d7a592.
 These are lines by `wc -l`, with comments and blanks, of `intake/{lag,queues,rate,drift,floors,batches,cadence}`, `ingest/introductions`, `radios/{ties,couplings,zeros,delays,behind}`, `model/paths`,
 `sequencing/{dating,redating,leaps,proofs}`, `history/hindsight`, `second_look/{misdating,reordering}` and all of `sequencing/identity/`. At d751e578 that is 4,597, which leaves out the 45 of `spells`. A quarter less is 3,447. It is now 3,481, which misses that by 34.
 The zeros got no shorter in the end: each rule that was removed made room for a guard that a proof needs.
+
+## The smaller parts
+
+Once a time needed [two signs](two-signs.md), we switched off the parts within those files too. These are six worlds of test_unequal_paths.py, with 25,743 messages.
+
+| without | against a counter | false `sent` | late | `sent` |
+| --- | --- | --- | --- | --- |
+| nothing | 7 | 7 | 633 | 10,278 |
+| holding a counterless delay between what zeros show | 6 | 7 | 1,114 | 10,496 |
+| correcting a counter's delay by its zero | 6 | 7 | 851 | 7,858 |
+| levelling all delays by the zeros | 6 | 7 | 876 | 10,147 |
+| doubting zeros that feeds with no counter precede | 18 | 14 | 701 | 10,336 |
+| trials of a new path | 7 | 7 | 603 | 10,274 |
+
+The seven false times were at a cold start, and are cured. Trials earn nothing there. But in `changing_paths`, seed 41, late verdicts rose without them from 144 to 250 with counters, and from 645 to 1,253 with none, beside two spare verdicts.
+
+So nothing was deleted. The four parts that only save late verdicts or proofs are about 70 lines together. Without them a changed path would make up to twice as many verdicts late, which we think the worse bargain.
+Shortening dating further needs another design for the delays of feeds with no counter, which `delays` and `behind` now estimate in two ways.

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.engine.engine import Engine
-from skywatch.core.intake.records import empty_batch, joined
+from skywatch.core.intake.records import BACKLOG, empty_batch, joined
 from skywatch.core.second_look.extents import Extents
 from skywatch.core.second_look.planning import Look
 from skywatch.core.second_look.reordering import extent, within
@@ -38,6 +38,17 @@ def test_one_stalled_feed_is_owed_none():
 
 def test_a_span_that_other_hearers_checked_finely_is_owed_none():
     assert not len(owed(hold(Stage().fly(0, 100, by=range(2, 8)), 40, 60, 70, by=range(2))))
+
+
+@pytest.mark.parametrize(("again", "is_owed"), [([0, 1], False), ([2, 3], True)])
+def test_a_second_connections_late_copies_of_what_was_judged_are_owed_none(again, is_owed):
+    stage = Stage().fly(0, 60, by=range(4))
+    stage.model.clocks["island"] = 0  # so that no verdict is fine
+    held = [row for row in stage._rows if row[5] in again and 20 < row[1] - T0 < 40]
+    stage._rows = [row for row in stage._rows if row[5] < 2]
+    for _, time, clock, body, _, receiver, *_ in held:
+        stage.hear(time, body, receiver, clock, T0 + 50 - time, flags=BACKLOG, connection=1)
+    assert bool(len(owed(stage))) == is_owed
 
 
 @pytest.mark.parametrize("outage_s", [700, 3400, 4000, 80_000, pytest.param(90_000, marks=TOO_OLD)])
