@@ -133,8 +133,23 @@ An aircraft is spared a look only by fine verdicts, which a thinly heard one nev
 
 The same 13 aircraft were alerted in each. Only a counter shows that two copies are one reception, and the engine remembers those for about a minute.
 
-**A look's memory is still not bounded well.** By calculation, one of 1.7 GiB is six compressed parties of 5 million receptions, and three copies of the one at work. Smaller parties would not help at a hub, where the teachers alone are that large.
-Untried: keeping only the best hearers' copies of the teachers there.
+## At a hub
+
+One look had taken 1.7 GiB at a fiftieth of `world`'s load. A hub's teachers alone nearly filled a party, since each came with all its 200 copies. So the look was split into many parties, and each judged the same teachers again.
+Now every aircraft keeps 24 hearers, all choosing by one ranking, and receivers that nobody keeps are no part of the look. An aircraft that is owed the look still brings every copy, since its case must replay from those.
+
+| 123 aircraft, among 6.7 million receptions of 1,500 receivers; one run each | parties | receptions judged, millions | processor seconds | arrays at their peak, MB |
+| --- | --- | --- | --- | --- |
+| before | 8 | 35.5 | 162 | 2,227 |
+| after | 1 | 4.0 | 20 | 697 |
+
+Alerts were the same in `benchmarks/second_look.py`: 123 of 124 in a small hub (seed 74000, 340 receivers at 60 copies), and 174 of 183 with no hub (74001). Those are one party each, and got no quicker.
+The bound itself is as it was: six compressed parties of 5 million receptions, and three copies of the one at work, or about 2 GB.
+
+## The alert's time
+
+Once [a lone counter's time](two-signs.md) became `arrived`, five of those 183 alerts had a `time` up to a minute after their spoof had ended. An alert now names a verdict from within the spoof, if one has its time of sending.
+That left one, so the benchmark counts 178, where it had counted 179. `spoofed_from` was right in all of them.
 
 ## The rules, and what they cost
 

@@ -12,6 +12,8 @@ The retention remembers what it has read of the alert log. So a look now waits a
 
 **Cost.** Two looks can be in memory at once. `replay` reads up to two days of the alert log, where it read 90 minutes, and so does the retention once after a start.
 
+Since then [a hub's look is eight times cheaper](../second-look.md#at-a-hub).
+
 **What is left.** With no limit, each `replay` would read the alert log to its end. That needs a stored index of late findings. Sharing the looks among machines is untried.
 
 **Tests.** `test_a_slow_look_still_alerts_an_aircraft_that_has_gone` in tests/core/engine/test_looks_owed.py, whose case of 25 hours is expected to fail. tests/live/scoring/test_second_looks.py has the lanes.

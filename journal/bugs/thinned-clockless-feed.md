@@ -1,6 +1,6 @@
 # A feed with no counter, on a line that is too narrow, is taken to be listening
 
-**Open.** Cured for a line that narrows, and open for one that stays narrow and is under 2 s behind. If the line never stops, readsb drops chunks and its frames are seconds old, yet they arrive evenly.
+**Open**, for a line that stays narrow and is under 2 s behind. It is cured for a line that narrows. What is left loses nothing that reached the cluster, and has given no wrong verdict or alert in our worlds. If the line never stops, readsb drops chunks and its frames are seconds old, yet they arrive evenly.
 Of 600 frames a second on a line for 200, uptimes vouched for 7,325 dropped ones in 20 s.
 
 **Cure,** in `spans.mind_flow`. With a counter, a span already ends once the lag would fill readsb's buffer. Without one, the frames by which a feed is short of its usual flow stand for that queue.

@@ -5,7 +5,7 @@ import pytest
 
 from skywatch.core.model.sites import make_sites
 from skywatch.core.second_look import company
-from skywatch.core.second_look.company import TAUGHT, TEACHERS, Company
+from skywatch.core.second_look.company import HEARERS, TAUGHT, TEACHERS, Company
 from tests.core.engine.stage import HEAD, Stage, cruise
 from tests.core.engine.test_late import ASIDE, hold
 
@@ -26,6 +26,21 @@ def test_every_spoof_is_found_among_only_some_of_the_receivers(most, monkeypatch
         hold(stage, 10, 30, 40, ASIDE if head in spoofed else cruise, **how)
     stage.run()
     assert {int(each.aircraft, 16) for each in stage.incidents} == {h & 0xFFFFFF for h in spoofed}
+
+
+def test_a_hubs_aircraft_share_a_few_hearers_and_a_thinly_heard_one_keeps_all_its_own():
+    hub = {aircraft: [*range(300)] for aircraft in range(1, 50)}
+    heard = company_of(hub | {99: [7, 8, 9]}, np.linspace(50, 51, 300))
+    assert 300 - HEARERS - 3 <= len(heard.spare) <= 300 - HEARERS
+    assert not {7, 8, 9} & set(heard.spare)
+
+
+def test_a_spoof_is_found_though_some_of_its_hearers_are_spare(monkeypatch):
+    monkeypatch.setattr(company, "HEARERS", 5)
+    stage = hold(Stage().fly(0, 10).fly(30, 70), 10, 30, 40, ASIDE, by=range(8))
+    stage.model.clocks["island"] = 0
+    stage.run()
+    assert "afterwards" in stage.incidents[0].evidence
 
 
 def test_an_aircraft_with_hundreds_of_hearers_brings_only_its_best_hearers_teachers():

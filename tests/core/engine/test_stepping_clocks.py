@@ -60,7 +60,12 @@ def alerted_after_every_counter_steps_back(seed, step_s):
     return set(db.sql("from alerts").fetchall())
 
 
-@pytest.mark.parametrize("seed", [3, 5])
+MISSED = pytest.mark.xfail(
+    reason="stepped-counters-hide-spoofs", strict=True, raises=AssertionError
+)
+
+
+@pytest.mark.parametrize("seed", [3, 5, pytest.param(118, marks=MISSED)])
 def test_a_step_of_every_counter_changes_no_alert(seed):
     sound, stepped = (alerted_after_every_counter_steps_back(seed, step_s) for step_s in (0, 4))
     assert stepped == sound

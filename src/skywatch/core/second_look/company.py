@@ -1,6 +1,7 @@
 """Which traffic a look needs: its aircraft, and enough others to calibrate their hearers.
 
-Aircraft are taken whole, with every copy. A receiver whose copies were left out would seem silent.
+A receiver is taken with every copy of those aircraft, or else it would seem silent. But a hub has
+hundreds that add nothing, and those are *spare*: they are no part of the look's network.
 """
 
 from collections.abc import Iterable, Iterator
@@ -19,6 +20,8 @@ TEACHERS: Final = 24
 """Aircraft for each receiver. Three vouch for a clock, and a survey wants them on all sides."""
 TAUGHT: Final = 10
 """An aircraft's best hearers, for which teachers are found. Its others hear many of the same."""
+HEARERS: Final = 24
+"""Of each aircraft, that are not spare."""
 MOST_RECEPTIONS: Final = 5_000_000
 """In one party, unless a single aircraft needs more. It bounds a look's memory."""
 
@@ -48,14 +51,19 @@ class Company:
     def __init__(self, samples: list[Array], sites: Sites) -> None:
         pairs, counts = np.unique(join(samples, np.int64), return_counts=True)
         receivers, aircraft = pairs >> 24, pairs & 0xFFFFFF
-        # All receivers rank the aircraft alike, so that neighbours choose the same teachers.
-        order = np.lexsort((aircraft * _MIXER & 0xFFFF_FFFF, counts < _OFTEN, receivers))
+        self._heard, rows = np.unique(aircraft, return_inverse=True)
+        self._whole_sizes = _SAMPLED_EVERY * np.bincount(rows, counts)
+        order = _by_preference(aircraft, receivers, counts)
+        self.spare = np.setdiff1d(receivers, receivers[order[_ranks(aircraft[order]) < HEARERS]])
+        kept = ~np.isin(receivers, self.spare)
+        receivers, aircraft, counts = receivers[kept], aircraft[kept], counts[kept]
+        order = _by_preference(receivers, aircraft, counts)
         self._receivers, self._aircraft, self._counts = receivers, aircraft[order], counts[order]
         self._teaches = _ranks(receivers) < TEACHERS
         best_first = np.lexsort((-self._counts, self._aircraft))
         self._taught = best_first[_ranks(self._aircraft[best_first]) < TAUGHT]
         places = structured_to_unstructured(sites.places[["x", "y", "z"]])
-        self._heard, first, rows = np.unique(self._aircraft, return_index=True, return_inverse=True)
+        _, first, rows = np.unique(self._aircraft, return_index=True, return_inverse=True)
         self._sizes = _SAMPLED_EVERY * np.bincount(rows, self._counts)
         self._near = places.take(receivers[first], axis=0, mode="clip")  # one hearer of each
 
@@ -72,12 +80,18 @@ class Company:
         hears = np.isin(self._receivers, self._receivers[taught])
         everyone = np.union1d(self._aircraft[hears & self._teaches], wanted)
         size = self._sizes[self._heard.searchsorted(everyone)].sum()
+        size += (self._whole_sizes - self._sizes)[rows].sum()  # a case needs every copy
         if size <= MOST_RECEPTIONS or len(wanted) == 1:
             yield Party(frozenset(wanted.tolist()), frozenset(everyone.tolist()))
             return
         along_longest_side = rows[near[:, np.ptp(near, axis=0).argmax()].argsort(kind="stable")]
         for half in np.array_split(along_longest_side, 2):
             yield from self._divided(half)
+
+
+def _by_preference(choosers: Array, chosen: Array, counts: Array) -> Array:
+    """Returns an order of the rows. All choosers rank alike, so that neighbours choose the same."""
+    return np.lexsort((chosen * _MIXER & 0xFFFF_FFFF, counts < _OFTEN, choosers))
 
 
 def _ranks(keys: Array) -> Array:

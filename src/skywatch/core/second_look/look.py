@@ -69,8 +69,8 @@ async def take(
     company = await recorded.work(partial(Company, samples, model.sites))
     del samples, uptimes
     parties = await recorded.work(partial(company.parties, look.aircraft))
-    async for party, packed in _inputs(parties, look, recorded, start):
-        study = await recorded.work(partial(_Study, look, packed, listened, start))
+    async for party, packed in _inputs(parties, company.spare, look, recorded, start):
+        study = await recorded.work(partial(_Study, look, packed, listened, company.spare, start))
         while await recorded.work(study.go_on):
             pass
         if suspects := party.wanted.intersection(study.suspects):
@@ -81,19 +81,20 @@ async def take(
 
 
 async def _inputs(
-    parties: list[Party], look: Look, recorded: Recorded, start: Model
+    parties: list[Party], spare: Array, look: Look, recorded: Recorded, start: Model
 ) -> AsyncIterator[tuple[Party, list[bytes]]]:
     """Each party's copies, compressed, so that one reading of the record serves several."""
     for first in range(0, len(parties), _PARTIES_A_READING):
         group = parties[first : first + _PARTIES_A_READING]
-        members = [np.array([*party.everyone]) for party in group]
+        members = [(np.array([*each.wanted]), np.array([*each.everyone])) for each in group]
         packed: list[list[bytes]] = [[] for _ in group]
-        async for batch in recorded.batches(frozenset(np.concatenate(members).tolist())):
+        async for batch in recorded.batches(frozenset().union(*(each.everyone for each in group))):
             copies = within(redated(batch, start), look.since, look.until).receptions
             heard, rows = np.unique(copies["head"] & 0xFFFFFF, return_inverse=True)
-            for own, addresses in zip(packed, members, strict=True):
-                ours = copies.compress(np.isin(heard, addresses)[rows])
-                own.append(zstandard.compress(ours.tobytes(), 1))
+            teaches = ~np.isin(copies["receiver"], spare)
+            for own, (wanted, everyone) in zip(packed, members, strict=True):
+                ours = np.isin(heard, wanted)[rows] | np.isin(heard, everyone)[rows] & teaches
+                own.append(zstandard.compress(copies.compress(ours).tobytes(), 1))
         for party in group:
             yield party, packed.pop(0)
 
@@ -101,13 +102,15 @@ async def _inputs(
 class _Study:
     """Judges a party's traffic, and learns from it, in a network of only its hearers."""
 
-    def __init__(self, look: Look, packed: list[bytes], uptimes: Array, start: Model) -> None:
+    def __init__(
+        self, look: Look, packed: list[bytes], uptimes: Array, spare: Array, start: Model
+    ) -> None:
         self._look, self._start = look, start
         parts = (np.frombuffer(zstandard.decompress(each), RECEPTION) for each in packed)
         ordered = in_order_of_sending((Batch(each, uptimes[:0]) for each in parts), look.since)
         self._input = ordered._replace(uptimes=uptimes)
         self._ticks = ticks(self._input, look.since, look.until + math.ceil(SETTLE_S))
-        self._hearers = np.flatnonzero(self._copies_by_receiver(self._input))
+        self._hearers = np.setdiff1d(np.flatnonzero(self._copies_by_receiver(self._input)), spare)
         self._district = District(start, self._hearers)
         self._model = self._district.model
         self._engine, self._calibrator = Engine(), Calibrator(self._model)

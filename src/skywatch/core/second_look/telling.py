@@ -7,6 +7,7 @@ import pyarrow.compute as pc
 from skywatch.core.engine.judging.incidents import CLEARING_S
 from skywatch.core.engine.outcome import IncidentChange
 from skywatch.core.engine.sequencing.outvoting import CROWD
+from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.second_look.case import Episode
 
 
@@ -31,8 +32,15 @@ def was_told(alert: IncidentChange, until: float, issued: pa.Table) -> bool:
 
 
 def cause_of(episode: Episode, issued: pa.Table) -> tuple[str, float]:
-    """The id and time of the last verdict on its alert's message, or else on the nearest."""
+    """Returns the id and time of the last verdict on its alert's message, or else on the nearest.
+
+    One whose time is in the spoof goes first, since an arrival can be minutes after it.
+    """
+    alert, times = episode.last_alert, issued["time"].to_numpy()
+    outside = (times < (alert.spoofed_from or alert.time) - SAME_S) | (
+        times > episode.until + SAME_S
+    )
+    outside |= pc.equal(issued["verdict"], "clean").to_numpy()
     differs = pc.not_equal(issued["frame"], episode.frame).to_numpy()
-    apart_s = np.abs(issued["time"].to_numpy() - episode.last_alert.time)
-    row = np.lexsort((-issued["revision"].to_numpy(), apart_s, differs))[0]
+    row = np.lexsort((-issued["revision"].to_numpy(), abs(times - alert.time), differs, outside))[0]
     return issued["id"][int(row)].as_py(), issued["time"][int(row)].as_py()
