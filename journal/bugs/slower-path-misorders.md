@@ -77,5 +77,8 @@ Asking every message from a new path to prove its order left this test's pair, a
 **Last cure.** In seed 980, a slow fix gave no place, and the slower path's copy came 0.44 s after the next message. A message with no counter and no shown order is now late if its feed's delay is unsure and it came within 1.5 s of the last.
 That does not apply if the same connection brought the last, so no aircraft stays late. A new path, a feed that is behind and one that is not learned yet all count as unsure.
 
+**When the faster path returns.** Seeds 41 to 46 still had 14 of 362,000 messages against both orders, with no counters. In 11, the last numbered message had come by the faster path, and was dated by the slower one's delay, so an older one seemed to follow it.
+A place that is behind now counts if either of the two came by an unknown path. The other three are of slow fixes, which claimed one place twice.
+
 **The limit.** A feed that seems steady can have just become slower. Until the stalled log comes, its copy is the same as a prompt copy of the next message, and making all those late would break the promise of 99.9%.
 `test_a_copy_with_no_counter_whose_twin_is_in_a_stalled_log_is_late_unless_its_feed_is_steady` in test_order.py stages both. The benchmark counts these apart, as `order, held back`.

@@ -81,10 +81,11 @@ def test_a_slower_second_path_keeps_the_order_with_no_counters(world):
     assert breaches(world, second_path(0.7)) == {}
 
 
-def test_so_it_does_in_another_sky():
-    world = World(replace(HONEST, duration_s=135, seed=980, world_seed=980))
+@pytest.mark.parametrize(("seed", "slower_s"), [(980, 0.7), (41, 1.4)])
+def test_so_it_does_in_another_sky(seed, slower_s):
+    world = World(replace(HONEST, duration_s=135, seed=seed, world_seed=seed))
     world.frames["clock"] = 0
-    assert breaches(world, second_path(0.7)) == {}
+    assert breaches(world, second_path(slower_s)) == {}
 
 
 def test_counterless_feeds_whose_delays_swing_judge_no_unrepeated_bytes_twice(world):

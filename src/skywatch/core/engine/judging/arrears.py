@@ -21,7 +21,7 @@ from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import Entry
 from skywatch.core.engine.sequencing.records import NONE
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY
+from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY
 
 OLDEST_S: Final = 86_400.0
 """No look is owed for what was sent longer ago. No flight lasts so long."""
@@ -41,7 +41,7 @@ def note(fleet: Rows[Aircraft], receptions: Array, slots: Array, now: float) -> 
     for row, copy in enumerate(receptions):
         # An ingest node that was cut off from storage hands over copies that came promptly.
         late = copy.flags & BACKLOG or now - copy.server_time > LIVE_S
-        if not late or copy.flags & HEARSAY:
+        if not late or copy.flags & (HEARSAY | EXCESS):
             continue
         arrears, until = fleet[slots[row]].arrears, copy.server_time - copy.lag_s
         since = until - _UNDATED_AGE_S * (copy.flags & (BACKLOG | CLOCKED) == BACKLOG)

@@ -199,7 +199,8 @@ def seems_passed(aircraft: Aircraft, message: Message) -> bool:
         return True  # a stalled log may hold its receiver's copy from a faster path
     rough = message.spread_s + aircraft.last_spread_s > ROUGH_S
     doubted = apart_s < (_FAR_S if message.corroborated else _WAITING_S)
-    doubted |= message.spread_s >= UNKNOWN_SPREAD_S and apart_s < SETTLE_S and lead_s > -SETTLE_S
+    rerouted = max(message.spread_s, aircraft.last_spread_s) >= UNKNOWN_SPREAD_S
+    doubted |= rerouted and apart_s < SETTLE_S and lead_s > -SETTLE_S
     doubted |= message.footing < Footing.STEADY.value and message.young
     doubted &= not _is_the_crowds(message)
     least_s = max(_CLEAR_S, message.blur_s) if rough or not message.clocked else _LATENCY_S

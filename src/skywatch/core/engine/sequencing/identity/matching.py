@@ -21,7 +21,7 @@ from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
 from skywatch.core.engine.sequencing.proofs import APART_S
 from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, Aircraft, Message, bit_of
 from skywatch.core.intake.clock import clock_seconds
-from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
+from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
 
 _MOST_RECALLED = memos.MOST_AT_ONCE // 4
@@ -90,7 +90,9 @@ def _is_further_copy(aircraft: Aircraft, arrival: Arrival, tick: Tick, work: Wor
     if not reception.flags & HEARSAY:
         key, counter = entry.key, reception.clock & 0xFFFF_FFFF
         code = hearers.recall(aircraft, key, hearers.source_of(reception, counter))
-        if not hearers.is_same_reception(code, reception):
+        if hearers.is_same_reception(code, reception):
+            reception.flags |= EXCESS  # it is no news, so `arrears` owes it no second look
+        else:
             until = repeats.closed_by(aircraft, entry)
             lap = repeats.is_forgotten_lap(aircraft, reception, entry.time, until, tick.feeds)
             if code or lap or _may_be_of_another(aircraft, arrival, entry.time, until, tick):
