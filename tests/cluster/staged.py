@@ -24,7 +24,7 @@ class Staged(Simulation):
         return self._act(lambda now_s: self._spoofer._jam(jamming, now_s))
 
     def silence(self, count):
-        """The receivers nearest to the attack. All others are heard."""
+        """The receivers nearest to the attack. Meanwhile the others hear none of its victims."""
         away_m = apart_m(*self.scenario.centre, self.receivers["lat"], self.receivers["lon"])
         return self._act(lambda _: np.copyto(self._silent, away_m.argsort().argsort() < count))
 
@@ -48,4 +48,8 @@ class Staged(Simulation):
 
     def _hear(self, *second):
         messages, frames = super()._hear(*second)
-        return messages, frames[~self._silent[frames["receiver"]]]
+        struck = [
+            each.aircraft for each in (*self.episodes, *self.outages)
+        ] * self._silent.any().item()
+        addresses = frames["data"][:, 1:4] @ np.array([1 << 16, 1 << 8, 1])
+        return messages, frames[~self._silent[frames["receiver"]] & ~np.isin(addresses, struck)]

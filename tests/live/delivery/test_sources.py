@@ -259,3 +259,31 @@ def test_an_error_in_grouping_holds_up_no_alert(monkeypatch):
     dispatching.review(BEGAN + 1, BEGAN + 1)
     step = dispatching.step(BEGAN + 1, Position(0, []))
     assert len(step.deliveries) == len(step.spells) == 5
+
+
+def test_a_few_that_fly_out_of_a_small_event_beside_a_large_one_do_not_end_it():
+    sky = Airspace(300, 800)
+    sky.discs.append(Disc(-100, 200))
+    sky.run(60)
+    sky.discs.append(Disc(190, 80))
+    sky.run(60)
+    victims = np.flatnonzero(abs(sky.at - 190) < 80)
+    for some in victims[:2], victims[2:4], victims[4:6]:
+        sky.immune[some] = True
+        sky.run(70)
+    sky.run(60)
+    assert len(sky.going_on()) == len(sky.described()) == 2
+
+
+def test_aircraft_that_were_broken_before_a_source_came_on_do_not_date_its_event():
+    sky = Airspace(300, 800)
+    sky.stuck[broken := np.argsort(abs(sky.at))[:40:8]] = True
+    sky.discs += [Disc(at, 3) for at in sky.at[broken[:1]]]
+    for row in broken[1:]:
+        sky.run(50)
+        sky.discs[:] = [Disc(sky.at[row], 3)]
+    sky.run(100)
+    assert not sky.notices
+    sky.discs[:], began = [Disc(0, 200)], sky.now
+    sky.run(120)
+    assert [each.spoofed_from for each in sky.described()] == [pytest.approx(began, abs=5)]

@@ -5,7 +5,6 @@ sum, in victims that have recovered there. Each new victim takes from it. It mus
 that are still affected there, and those that fell silent.
 """
 
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +26,7 @@ _AT_ONCE_S_PER_KM = 0.2  # of an area's radius: a fortieth of the time that it t
 _CROSSING_S = 600.0  # an aircraft that fell silent earlier would have left the area anyway
 _LATELY_S, _SILENCE_S = 15.0, 60.0  # a short spell may be over before it has joined
 _RELEASED = 0.4  # recoveries for each victim that is left, which no source that is on would allow
+_RELEASE_S, _HELD_KM = 60.0, 200.0  # within which they come; and from two of a neighbour's victims
 _SPOT_AIRCRAFT, _SPOT_CHANCE = 30, 0.05
 _SLOW = 0.25  # of receivers, that take minutes to recover
 _REMEMBERED_S = 3600.0
@@ -52,8 +52,8 @@ class Crossings:
         self._recovered: list[tuple[float, Array]] = []  # when and where, of those in the sum
         self._credited = {*credited}
 
-    def read(self, scene: Scene, source: Source, neighbours: Iterable[Area]) -> Reading:
-        """`neighbours` are those of the other events whose sources are plainly on."""
+    def read(self, scene: Scene, source: Source, others: Array) -> Reading:
+        """`others` are the rows of the victims of other sources that are plainly on."""
         news, members, area = source.news, source.members, source.area
         area = area._replace(radius_km=max(area.radius_km, _NARROWEST_KM))
         away_km = length(scene.present[members] - area.middle)
@@ -64,10 +64,12 @@ class Crossings:
         )
         there = members[is_there & scene.is_witnessed[members]]
         inside = self._exposed_inside(scene, members, area)
-        if len(self._recovered) >= max(FEWEST, _RELEASED * scene.goes_on[there].sum()):
-            for other in neighbours:  # so many have recovered that it may be what holds the rest
-                is_beyond = length(scene.present[there] - other.middle) > other.fringe_km
-                there = there[is_beyond | scene.has_recovered[there]]
+        released = max(2 * FEWEST, _RELEASED * scene.goes_on[there].sum())
+        if len(others) and self._most_at_once() >= released:  # a neighbour may hold the rest
+            away_km, _ = scipy.spatial.KDTree(scene.present[others]).query(
+                scene.present[there], [2]
+            )
+            there = there[(away_km[:, 0] > _HELD_KM) | scene.has_recovered[there]]
         affected, share = scene.one_each(there[scene.goes_on[there]]), news.share
         if news.unharmed < 1 and scene.is_counted and len(affected):
             struck = (length(scene.present[affected] - area.middle) <= area.radius_km).sum()
@@ -91,6 +93,12 @@ class Crossings:
         seen = float(scene.last_seen[lately].max()) if is_seen else None
         released = self._released() if is_calm else None
         return Reading(affected, share, round(unharmed, 2), is_calm, seen, released)
+
+    def _most_at_once(self) -> int:
+        """Of the recoveries. A source that is on lets a few go too, as they fly out."""
+        times = np.sort([time for time, _ in self._recovered])
+        within = times.searchsorted(times + _RELEASE_S) - np.arange(len(times))
+        return int(within.max(initial=0))
 
     def _released(self) -> float | None:
         """Receivers recover soon after it stops, or late, or never. So the early ones date that."""

@@ -174,9 +174,11 @@ def start_of(scene: Scene, members: Array) -> float:
 
 
 def timely(scene: Scene, crowd: Array, source: Source) -> Array:
-    """Leaves out of a crowd any few that began before its source did."""
-    is_timely = scene.since[crowd] >= source.since - BURST_S
-    return np.asarray(crowd[is_timely]) if is_timely.mean() > 0.5 else crowd
+    """Leaves out of a crowd those that began before its source, unless that may have been on."""
+    is_timely, members = scene.since[crowd] >= source.since - BURST_S, source.members
+    struck = scene.is_news[members] & (scene.since[members] <= source.since + SAME_STROKE_S)
+    was_seen_to_start = struck.sum() >= FEWEST or is_timely.mean() > 0.5
+    return np.asarray(crowd[is_timely]) if was_seen_to_start else crowd
 
 
 def is_early(scene: Scene, crowd: Array, sources: Iterable[Source], now: float) -> bool:

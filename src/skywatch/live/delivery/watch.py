@@ -251,8 +251,9 @@ class Watch:
         news, summary, members = source.news, source.news.summary, source.members
         if (name := summary.area_event) not in self._crossings:
             self._crossings[name] = Crossings(self._recovered)
-        others = [each for each in self._sources(scene) if each.name != name and each.is_on(scene)]
-        reading = self._crossings[name].read(scene, source, (each.area for each in others))
+        others = [e.members for e in self._sources(scene) if e.name != name and e.is_on(scene)]
+        held = np.concatenate([members[:0], *others])
+        reading = self._crossings[name].read(scene, source, held[scene.goes_on[held]])
         until = summary.spoofed_until
         spells = [scene.spells[row] for row in members.tolist()]
         self.outlooks.take(scene, source)
