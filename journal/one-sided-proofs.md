@@ -26,8 +26,19 @@ Each row is 600 worlds of mixed faults, with about 5.6 million messages. The fir
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 691f682a | 20001 to 20600 | 10 | 16 | 23 | 28 | 19 | 12 | 3,440 |
 | 8941f2b3, and one more cure | 40001 to 40600 | 0 | 0 | 0 | 3 | 0 | 6 | 3 |
+| edc28cef | 50001 to 50600 | 0 | 2 | 2 | 1 | 1 | 1 | 0 |
 
-The checker changed between those rows. It counts apart the copies from before any source had counted a repeat, of which the second row had 545.
+The checker changed after the first row. It counts apart the copies from before any source had counted a repeat, of which the second row had 545.
+It also counts apart the orders that only a stalled log belies, where no counter had come. The third row had 49.
+
+With no fault, `detection.py` on seeds 5100 to 5102 has 951 spoofs and 5.2 million messages in each case. Each cell is d751e578; edc28cef, so all changes between them count.
+
+| case | alerted in 5 s | ever | with a `seq` | late | heard, with no verdict |
+| --- | --- | --- | --- | --- | --- |
+| `mixed` | 94%; 94% | 98%; 98% | 99.989%; 99.953% | 472; 513 | 100; 1,923 |
+| `no-clocks-untrained` | 42%; 43% | 61%; 60% | 99.910%; 99.842% | 1,152; 3,004 | 3,492; 5,157 |
+
+The last column is the known cost of counting: a first repeat that no one counter shows. The extra late verdicts with no clocks were a mistake, at the cold start: the rule on unsure paths also took well-heard messages. It now takes only lone ones.
 
 ## The other kinds
 
@@ -37,6 +48,7 @@ Each was traced from its copies and their zeros. Where that was not enough, one 
 | --- | --- | --- |
 | short | Intake took a burst's repeat for an echo. | It compares raw counters. |
 | spare | A stalled copy made its source's count, but was of the sending that had a verdict. The other was then proved by its time as well. | A stalled copy bounds its sending by the present. |
+| second `seq` | A lone prompt counter stepped back by 0.3 s, which its feed's delay hid. | A lone counter's bound allows for such a step. |
 | against a counter | A counter had put a message before a numbered one, and a place later put it back in line. | It is late for good. |
 | against a counter | A queued copy of an earlier sending joined the later one. | A zero that is too early starts a register too. |
 | order, `after_seq` | One copy with no counter made a queued message pass for live, so that a stalled log was overlooked. | Live means that it came within 2.3 s of its time. |

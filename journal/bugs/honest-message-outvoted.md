@@ -26,7 +26,7 @@ Seeds 8001 to 8200 went from 338 outvoted honest messages to 207. Two worlds wit
 | kind | outcome |
 | --- | --- |
 | The crowd's next message was dated early by a feed with no counter, so the two collided. | Cured: a collision goes by the counters' time. |
-| Its only hearer was set aside. | A limit. It was also late though nothing had passed it, since the crowd's next message was held for the gap. They now go out together, and calm seed 11 has 13 late verdicts where it had 41. |
+| Its only hearer was set aside. | A limit. It was also late though nothing had passed it, since the crowd's next message was held for the gap. It now waits for that one, and keeps its `seq`. Hastening the crowd's instead cost a thin town one alert. |
 | It left the track, or came from a feed with no counter that was seconds behind, where the track had been bent. | A limit. |
 
 `test_a_true_message_that_one_feeder_alone_brings_is_judged_as_if_it_were_invented` in test_outvoting.py stages both worlds. The verdict is `insufficient_coverage` and changes nothing, which is safe in both.

@@ -1,6 +1,6 @@
-# Worlds of mixed faults broke a promise now and then
+# Worlds of mixed faults still break a promise now and then
 
-Found by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
+**Open** for about one order in 3 million messages, where a queue meets a stalled log. Found by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
 
 | breach | of 5.6 million messages | seeds to start from |
 | --- | --- | --- |
@@ -19,6 +19,9 @@ The one that was traced was a late verdict for a slow copy with no counter. And 
 
 An independent review of the tests ran the pinned worlds that the hundred seeds replaced. Four that d751e578 got right now have one or two breaches, and a fifth has three honest messages outvoted. They are kept as expected failures. Two more have times over 1 s out, which may be lawful `arrived` ones. The ceilings of the hundred seeds also let known breaches pass.
 
-**Cure.** Every kind was traced, and [one-sided proofs](../one-sided-proofs.md) has their causes and the figures on fresh seeds. The ceilings are gone, and the pinned worlds are back.
+**Cure.** [One-sided proofs](../one-sided-proofs.md) has each of those kinds, and the figures on fresh seeds. The ceilings are gone, and the pinned worlds are back.
 
-Tests: tests/core/engine/test_mixed_faults.py and test_mixed_remains.py.
+**What is left.** In seed 50313, a queued lap took its `seq` two places after one that its counter shows to be later. It seems to have got its verdict late, and only the last numbered message's copies are kept to compare it with.
+In seed 50394, a copy with no counter and a guessed time followed a later message. Its first copy was stalled, and the only counter that had come had stepped. Neither was traced further.
+
+Tests: tests/core/engine/test_mixed_faults.py, and test_mixed_remains.py, where those two are expected to fail.

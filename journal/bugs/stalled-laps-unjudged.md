@@ -36,3 +36,6 @@ Only memory cures it: ten minutes of marks would take 960 MB at peak, where the 
 **Seventh fix.** The ring now knows what it has forgotten. Past that, a counter is believed if it follows its own copy of the last numbered message, on any connection. That test passes.
 Believing a backlog's zero as well passed it too, but a step forward then passed for a lap: one world with sick clocks and a frozen node had 584 verdicts held too long, as spare ones on old messages.
 What is left is `test_so_it_does_if_that_receiver_missed_the_last_numbered_message`, which is expected to fail. It is no limit, since the bytes show the lap to anyone who remembers them all.
+
+**Untried, and the likeliest cure.** Keep one memo for each aircraft and receiver: the highest counter that it has brought, and that message's `earliest`. A later counter on bytes from no later than that is another sending, whatever the ring has forgotten.
+A stalled stream's ordinary copies are all from after it, and a second connection's have lower counters. It costs a write to the table for every copy, and leaves out only a counter that has no zero.

@@ -29,6 +29,8 @@ SCENES = {
     "a next message with no place": draw(40229),
     "a lap that only queues count": draw(40222),
     "a queued copy of the last message's earlier lap": draw(40462),
+    "a step back that a feed's delay hides": draw(50325),
+    "a guessed time at a loop's place": draw(50224),
     "a queued crowd behind one prompt feed": draw(32053),
     "two sendings in one burst": draw(20089),
     "a burst on a new connection": unstepped(24),
@@ -60,3 +62,9 @@ BATCHING = Mixture(103, "none", 0.3, 20.0, 0.5, "some missing", "frozen", False,
 @pytest.mark.parametrize("mixture", [BATCHING, draw(1047)], ids=["some counters", "none"])
 def test_rough_times_outvote_no_honest_message(mixture):
     assert not any(count(mixture, {"outvoted": COSTS["outvoted"]}).values())
+
+
+@pytest.mark.xfail(reason="mixed-faults-remain", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("seed", [50313, 50394])
+def test_a_queued_message_beside_a_stalled_log_keeps_its_order(seed):
+    assert not any(count(draw(seed), WRONG).values())

@@ -467,3 +467,9 @@ def test_a_message_whose_first_copy_had_too_short_a_lag_gets_one_verdict(short_b
     stage._rows.append((*row[:6], 8 - short_by_s, *row[7:]))
     stage.send(10, cruise(10), cruise(10), [1, 2], late_s=8 + later_s, flags=BACKLOG, connection=1)
     assert set(judged(stage.run()).values()) == {1}
+
+
+@pytest.mark.xfail(reason="memos-collide", strict=True, raises=AssertionError)
+def test_two_memos_of_one_aircraft_never_share_a_key():
+    """A register's count of one source was read from another register's latest time."""
+    assert memos.under(-0x2BCF405CE8226498, 2) != memos.under(-0x2BCF40F1DD346E8A, 0x2A60000A)

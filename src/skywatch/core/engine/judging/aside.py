@@ -15,6 +15,7 @@ from skywatch.core.engine.sequencing.position import readings
 from skywatch.core.engine.sequencing.records import GATHERING_S, NONE, Message, Role
 
 _NEIGHBOURS = 8  # bounds the cost of a flood
+_HELD_S = 2.0
 
 
 @inner
@@ -83,7 +84,9 @@ def _waits_until(message: Message) -> float:
     if message.role >= Role.ANSWERED.value:
         return ordering.settles_at(message)  # it may yet lend its witnesses, or pair with another
     if message.role == Role.CONTESTED.value:
-        return ordering.overdue_at(message)
+        # One with no witness goes with the crowd's next, which is held for the gap that it leaves.
+        in_step = message.witness == NONE and not message.dissents
+        return max(ordering.overdue_at(message), (message.arrived + _HELD_S) * in_step)
     # Its other copies may date it better, and put it back in line.
     return message.arrived + GATHERING_S
 

@@ -154,6 +154,9 @@ def is_overtaken(aircraft: Aircraft, message: Message, order: int, now: float) -
     """
     if _follows_all(aircraft, message):
         return False
+    told = now < aircraft.told_at + ADRIFT_S
+    if told and order == _BY_PLACE and message.footing == Footing.BEHIND.value:
+        return True  # a loop passes through places from long ago
     if order > 0:  # but the last message may be out of order, or guessed times have bent its track
         bent = order == _BY_PLACE and is_led_by_slow_feeds(aircraft, aircraft.last_time)
         seen = aircraft.latest_seen if bent else aircraft.unordered_seen
@@ -164,8 +167,7 @@ def is_overtaken(aircraft: Aircraft, message: Message, order: int, now: float) -
     guessed = message.footing == Footing.BEHIND.value and aircraft.last_since > 0.0
     arrived = -math.inf if guessed else arrived  # a counter's copy of it may be on its way
     ahead = (steady or message.since > aircraft.sent_by) and not message.lead_s < -_CLEAR_S
-    told = now < aircraft.told_at + ADRIFT_S and not ahead
-    return order < 0 or told or arrived + TOGETHER_S <= aircraft.latest_seen
+    return order < 0 or (told and not ahead) or arrived + TOGETHER_S <= aircraft.latest_seen
 
 
 @inner
@@ -195,7 +197,7 @@ def seems_passed(aircraft: Aircraft, message: Message) -> bool:
         return True  # no transponder sends so soon, so its new path is slower than is known
     unsure |= message.footing == Footing.BEHIND.value
     close = message.first_seen < aircraft.latest_seen + _LATENCY_S and not message.clocked
-    if unsure and close and not _brought_the_last(aircraft, message):
+    if unsure and close and not message.corroborated and not _brought_the_last(aircraft, message):
         return True  # a stalled log may hold its receiver's copy from a faster path
     rough = message.spread_s + aircraft.last_spread_s > ROUGH_S
     doubted = apart_s < (_FAR_S if message.corroborated else _WAITING_S)

@@ -70,8 +70,6 @@ def sort_out(sky: Sky, slot: int, line: Array, tick: Tick, work: Work) -> tuple[
             if _may_change(sky.aircraft[slot], message, len(line)):
                 message.role = _role(sky, slot, line, place, tick, work)
                 message.count_sorted = message.count
-        if message.role == Role.CONTESTED.value and not message.dissents:
-            overdue_at = min(overdue_at, ordering.overdue_at(message))  # it goes with the next
         if message.role == Role.IN_LINE.value:
             work.open[count] = index
             count += 1

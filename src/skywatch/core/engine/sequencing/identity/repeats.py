@@ -81,7 +81,8 @@ def begin_with_closed(register: Register, aircraft: Aircraft, entries: Rows[Entr
 def sent_by(message: Message) -> float:
     """The latest time that a sound zero could give it. Its hearers may be faster than any zero."""
     zeroed = message.counters > 0 and message.earliest == message.since
-    return proofs.until(message) + SETTLE_S * (not zeroed)
+    hidden_s = (UNSEEN_STEP_S - APART_S) * (message.counters < 2)  # by a lone counter's step back
+    return proofs.until(message) + (hidden_s if zeroed else SETTLE_S)
 
 
 @inner
