@@ -51,6 +51,10 @@ But 120 fresh stressed worlds had 57, in two of them, and both came from a zero 
 
 Neither costs a proof in 24 skies with no fault. We first doubted the first level of every small group, wherever a wide one existed. That missed 110065, whose slow group was the only one.
 
+Another 120 fresh stressed worlds then had none, and nor had seeds 32001 to 32600, with 4.6 million messages that a counter heard. But seeds 50001 to 50600 had two more worlds.
+In 50184 every counter stepped back, and one stale zero gave the others early ones. Their feeds' delays were then corrected to match, so 70 copies seemed prompt. A young zero's copy must now arrive within 0.9 s of its time, whatever its delay. That costs 7 proofs of 221,164 with no fault.
+[The other is open](bugs/slow-group-says-sent.md).
+
 If every counter is a second slower than some feed with none, all zeros are late, and are doubted. That used to be counted only once there were zeros, which left 7 false times in two cold starts. It is now a bound that each counter keeps from its first copy.
 
 ## The first second

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.intake.records import BACKLOG, YOUNG
-from tests.core.engine.mixtures import WRONG, Mixture, run
+from tests.core.engine.mixtures import WRONG, Mixture, draw, run
 from tests.core.engine.stage import T0, Stage, cruise, first, late
 from tests.core.engine.test_repeats import assert_alike
 
@@ -89,13 +89,18 @@ def test_a_prompt_counter_dates_a_message_before_any_arrival_however_slow_its_fe
     assert verdict["time_basis"] == "sent" and 9.99 < verdict["time"] - T0 < 10.01
 
 
+SLOW_GROUP = pytest.mark.xfail(reason="slow-group-says-sent", strict=True, raises=AssertionError)
+
+
 @pytest.mark.parametrize(
     "mixture",
     [
         Mixture(110065, "steady", 0.3, np.inf, 0.5, "sound", "looping", True, True, 1.0),
         Mixture(110079, "slipping", 0.3, 20.0, 0.5, "sound", "moving", True, False, 1.0),
+        draw(50184),
+        pytest.param(draw(50266), marks=SLOW_GROUP),
     ],
-    ids=["a first level from a slow majority", "zeros from counters that stepped unseen"],
+    ids=["a slow majority", "unseen steps in a queue", "a stale voter", "a slow group alone"],
 )
 def test_young_zeros_give_no_false_time(mixture):
     assert not run(mixture).sql(WRONG["false sent"]).fetchall()

@@ -30,7 +30,7 @@ APART_S: Final = 0.25
 UNSEEN_STEP_S: Final = 0.7
 """A counter can step by less than this, and its copy still seem prompt."""
 
-_AGREED_S: Final = 0.1
+_AGREED_S, _SENT_S = 0.1, 0.9
 
 
 @inner
@@ -50,6 +50,7 @@ def take_in(message: Message, copy: Copy, feed: Feed, sent: float, measured: boo
         return
     measured &= abs(copy.heard - feed.delay_s - time) < SAME_S
     prompt = measured and copy.lag_s <= LONGEST_BATCH_S and not feed.queued
+    prompt &= not feed.young or seen < time + _SENT_S  # its delay may be its zero's own error
     moved = 0 <= feed.connection != copy.connection or copy.flags & YOUNG != 0
     unbroken = prompt or (measured and not (moved or feed.young))
     if abs(time - message.since) > _AGREED_S:
