@@ -118,6 +118,8 @@ Ten fresh coasts alerted 359 of 830 attacks in 5 s either way, with the same cle
 At e6e97c64's calibrator, seeds 3000 to 3005 had 3 false incidents in 737 hours of thin coasts, none in 806 of cheap clocks, 1 in 537 at the edges of an attack, and none in 66 of cold starts. All were unconfirmed.
 That is far too few hours to show 2 in 4,000, and the coasts were clearly over it. Two of theirs had true clocks and an echo that was published as possible. In the third, one of two hearers had slipped 3 s before.
 
+In the order of [the manual's table](../docs/calibration.md#stated-doubts), those seeds had 0.8, 1.1, 1.0, 0.8 and 1.1% of pairs beyond three sigmas, and 0.18, 0.02, 0.04, 0.02 and 0.01% with no step to blame. Its present figures are of other, fewer worlds.
+
 A slipped clock that only one aircraft accuses stays published until it lapses: one was 39 km out for 29 s. We left that, since a spoofed aircraft that is the only traffic accuses its hearers in just the same way.
 
 Tests: test_bearings.py, test_misleading.py and test_start.py in tests/core/learning/clocks, and tests/live/scoring/test_calibrator.py.
