@@ -484,3 +484,13 @@ def test_an_event_whose_victims_are_all_sent_elsewhere_is_one_alarm():
     for second in range(31, 45):
         run.at(second)
     assert run.described()[0].renewal == "spoofs" and not strays_of(run)
+
+
+def test_an_event_whose_offset_grows_by_leaps_is_no_alarm():
+    run = Run()
+    for second, degrees in (0, 0.1), (20, 0.5), (40, 1.5):
+        state = "updated" if second else "opened"
+        run.at(second, *ring(12, state, at=lambda p, north=degrees: (p[0] + north, p[1])))
+        for after_s in range(1, 12):
+            run.at(second + after_s)
+    assert run.described()[0].renewal is None and not strays_of(run)

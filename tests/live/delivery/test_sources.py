@@ -276,14 +276,15 @@ def test_a_few_that_fly_out_of_a_small_event_beside_a_large_one_do_not_end_it():
 
 
 def test_aircraft_that_were_broken_before_a_source_came_on_do_not_date_its_event():
+    """They fly just outside it, and become a crowd when it strikes two of their neighbours."""
     sky = Airspace(300, 800)
-    sky.stuck[broken := np.argsort(abs(sky.at))[:40:8]] = True
-    sky.discs += [Disc(at, 3) for at in sky.at[broken[:1]]]
-    for row in broken[1:]:
+    near = np.argsort(abs(sky.at - 175))[:5]
+    sky.stuck[near], sky.km_s[near] = True, 0
+    for row in near[:3]:
+        sky.discs[:] = [Disc(sky.at[row], 1)]
         sky.run(50)
-        sky.discs[:] = [Disc(sky.at[row], 3)]
-    sky.run(100)
-    assert not sky.notices
-    sky.discs[:], began = [Disc(0, 200)], sky.now
-    sky.run(120)
+    sky.discs[:], began = [Disc(0, 130)], sky.now
+    sky.run(40)
+    sky.discs += [Disc(at, 1) for at in sky.at[near[3:]]]
+    sky.run(60)
     assert [each.spoofed_from for each in sky.described()] == [pytest.approx(began, abs=5)]

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from skywatch.core.engine.judging.reasons import EVIDENCE, Reason
 from skywatch.core.physics import FASTEST_M_S
 from skywatch.formats.alerts import Alert
-from skywatch.live.delivery.stories import points
+from skywatch.live.delivery.stories import heard, points
 
 _EVERY_S: Final = 1.0  # a verdict is taken
 _LEAP_KM: Final = 5.0  # more than it could have flown
@@ -24,6 +24,7 @@ class Claims:
     newest: Alert = field(init=False)  # with the positions of a later verdict, if one has come
     is_still: bool = False
     has_leapt: bool = False
+    went_further: bool = False  # by its last leap, the way that it was already out
     is_shown_alike: bool = False  # to the other victims of its event
     doubted: float | None = None  # since when it has not seemed so
     is_stray: bool = False
@@ -58,9 +59,13 @@ class Claims:
         if before.lat is None:
             self.first = alert
             return
-        moved_km = math.dist(*points([(before.lat, before.lon), (alert.lat, alert.lon)]))
+        truth, old, new = points([heard(before), (before.lat, before.lon), (alert.lat, alert.lon)])
+        moved_km = math.dist(old, new)
         if moved_km > _LEAP_KM + 2 * FASTEST_M_S * flown_s / 1000:
             self.since, self.first, self.has_leapt = alert.time, alert, True
+            self.went_further = (new - old) @ (old - truth) > 0.98 * moved_km * math.dist(
+                old, truth
+            )
             self.is_still, self.is_shown_alike, self.doubted = False, False, alert.time
         elif flown_s >= _EVERY_S:
             self.is_still = moved_km < 0.02

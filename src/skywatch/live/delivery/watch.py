@@ -226,7 +226,7 @@ class Watch:
                 return
 
     def _with_strays(self, scene: Scene, source: Source, now: float) -> Source:
-        """If most of its victims stray at once, it is the source that has changed its manner."""
+        """If most of its victims stray at once, the source has changed its manner or its offset."""
         news, followed = source.news, [scene.followed[row] for row in source.members.tolist()]
         members = [(each.spell, each.claims) for each in followed if each.claims]
         for spell, claims in members:
@@ -237,10 +237,13 @@ class Watch:
         doubted = [each for _, each in members if each.doubted and each.is_undecided(now)]
         going_on = sum(not spell.ending for spell, _ in members)
         if len(found) + len(doubted) > max(going_on / 2, grouping.FEWEST):
-            for _, claims in members:
-                claims.doubted = None
+            changed = [each for _, each in members if each.doubted]
+            is_grown = 2 * sum(each.went_further for each in changed) > len(changed)
+            for claims in changed:
+                claims.doubted, claims.is_stray = None, False
             news = replace(news, marked_at=replace(news.marked_at, time=now))
-            return source._replace(news=self._tell(news, self._renewed(source.name, "spoofs", now)))
+            renewed = self._renewed(source.name, None if is_grown else "spoofs", now)
+            return source._replace(news=self._tell(news, renewed))
         strays = {members[row][0].incident or "": members[row][1] for row in found}
         self.strayed += [name for name, claims in strays.items() if claims.has_leapt]
         kept = frozenset(filter(self._story, news.strays.union(strays)))
