@@ -11,12 +11,13 @@
 |                          | claim, and the gap is more than echoes and a wrong site explain |
 | a slip, beside an echo   | no clock slips often. Or it holds without any one, and is wide in |
 |                          | message after message, or its ranges meet |
-| a dragged teacher's      | it is growing, or is wider than young clocks can have been taught |
+| a dragged teacher's      | it is growing, is wider than young clocks can have been taught, or |
+|                          | most hearers have not lately backed the claim |
 | a seam between clocks    | it grew, is gross, or is very clear; or the sites are proven |
 | a minority's fault       | no more receivers back the claim than contradict it |
 
 A `Drift` needs fewer receivers, since few faults grow. But an echo can, so whichever of the two
-convicts on a gap that is not gross must also have the `odds` that `least_log_odds` asks.
+convicts on a gap that an echo could give must also have the `odds` that `least_log_odds` asks.
 """
 
 import math
@@ -120,7 +121,7 @@ def on_drift(drift: Drift, grounds: int) -> int:
 
 
 @inner
-def least_log_odds(reason: int, gap_m: float, grounds: int) -> float:
+def least_log_odds(reason: int, is_beyond_echo: bool, grounds: int) -> float:
     """By how much spoofing must be likelier than faults, for this conviction to stand. May be 0.
 
     Evidence that `confirms` would hold without any three receivers, so without two faults too.
@@ -129,7 +130,7 @@ def least_log_odds(reason: int, gap_m: float, grounds: int) -> float:
         return 0.0
     if reason == Reason.GROWTH_FEW_CLOCKS.value or reason == Reason.GROWTH_SMALL_CROWD.value:
         return _GROWN_LOG_ODDS
-    return _STEADY_LOG_ODDS * (gap_m < GROSS_M)
+    return _STEADY_LOG_ODDS * (not is_beyond_echo)
 
 
 @inner
@@ -142,19 +143,20 @@ def _convicts(case: Case, grounds: int, shared: bool) -> bool:
     gross = case.gap_m > GROSS_M
     contested = case.backers > 0 and (case.is_sudden or (gross and not placed))
     lasted = case.has_lasted_long if shared or contested else case.has_lasted
-    taught_m = min(_TAUGHT_GAPS * case.taught_m, GROSS_M) * (not case.is_unfeigned)
+    is_backed = case.backers > max(case.others, 2)
+    taught_m = min(_TAUGHT_GAPS * case.taught_m, GROSS_M) * (is_backed and not case.is_unfeigned)
     if not lasted or case.is_astray or case.gap_m < max(_LEAST_GAP_M, taught_m):
         return False
     if case.without_any < 1.0:
         few = max(case.others, case.hearers) <= _FEW_HEARERS and not case.may_be_seam
         enough = (few or grounds == Grounds.HINT.value) and not case.backers
         return enough and case.is_wide and case.is_beyond_sites and not case.may_be_slip
-    if gross and case.may_be_slip and not (placed or case.is_wide):
+    if case.may_be_slip and not (placed or case.is_wide):
         return False
     if case.may_be_seam and not case.is_located and case.without_any < _BEYOND_SEAM:
         return False
     plain = case.gap_m > _PLAIN_M and not case.is_sudden
-    outnumbered = contested and case.backers > max(case.others, 2)
+    outnumbered = contested and is_backed
     return (case.is_located or case.is_vouched or plain) and not outnumbered
 
 

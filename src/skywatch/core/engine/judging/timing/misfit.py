@@ -35,6 +35,7 @@ class Gap(NamedTuple):
     """How far apart a message's ranges are."""
 
     metres: float
+    is_beyond_echo: bool
     wide_m: float  # what two echoes or a rough clock leave of it; 0 if no place could give it
 
 
@@ -72,13 +73,13 @@ def gap(ranges: Rows[Range], count: int, east_m: float, north_m: float) -> Gap:
         if residual_m < bottom_m:
             bottom_m, bottom = residual_m, entry
     gap_m, noise_m = top_m - bottom_m, errors.noise_m(rg.apart_m2(top, bottom))
-    echoes_m = errors.echo_m(top.clock, top.east, top.north)
-    echoes_m += errors.echo_m(bottom.clock, bottom.east, bottom.north)
-    least_m = max(echoes_m, _LEAST_WIDE_M) + errors.roughness_m(top, bottom)
+    late_m = errors.echo_m(top.clock, top.east, top.north)
+    early_m = errors.echo_m(bottom.clock, bottom.east, bottom.north)
+    least_m = max(late_m + early_m, _LEAST_WIDE_M) + errors.roughness_m(top, bottom)
     baseline_m = distance_m((top.x, top.y, top.z), (bottom.x, bottom.y, bottom.z))
     possible = abs(top.range_m - bottom.range_m) < baseline_m + errors.ECHO_M + noise_m
     wide_m = possible * max(gap_m - least_m - noise_m, 0.0)
-    return Gap(gap_m, wide_m)
+    return Gap(gap_m, gap_m > max(late_m, early_m) + noise_m, wide_m)
 
 
 @inner

@@ -120,7 +120,7 @@ def weigh(
     if time - track.growth.parted <= _PARTED_S and not shared:
         dragged = decisions.on_drift(_drift_of(track, near, time), grounds)
     together = _assess(track, disc, near, time)
-    gap = Gap(0.0, 0.0)
+    gap = Gap(0.0, False, 0.0)
     if not contradicts:
         telling = count > 3 or together < window.WAVERING
         misfit.shorten(track.misfit, ranges[:count], step_s, telling)
@@ -132,20 +132,20 @@ def weigh(
     if contradicts and max(together, track.timing_against) >= 1.0:
         case = _case_of(track, claim, place, ranges, count, height_m, gap, grounds)
         found = decisions.on_case(case, grounds, shared)
-        return _if_likely(found or dragged, track, gap.metres, grounds, time)
+        return _if_likely(found or dragged, track, gap.is_beyond_echo, grounds, time)
     if contradicts and _awaits_confirming(track):
         accusers, meeting = dissent.accusers(ranges[:count], disc), rg.fits(sums, honest.FREE_M2)
         misfit.note_accusers(track.misfit, count, accusers, count * meeting)
-    dragged = _if_likely(dragged, track, 0.0, grounds, time)
+    dragged = _if_likely(dragged, track, False, grounds, time)
     if dragged:
         truth.locate(track, claim, place, ranges, timed, height_m)
     return dragged
 
 
 @inner
-def _if_likely(reason: int, track: Track, gap_m: float, grounds: int, time: float) -> int:
+def _if_likely(reason: int, track: Track, is_beyond_echo: bool, grounds: int, time: float) -> int:
     """Returns the `Reason`, unless echoes explain the ranges nearly as well."""
-    least = decisions.least_log_odds(reason, gap_m, grounds)
+    least = decisions.least_log_odds(reason, is_beyond_echo, grounds)
     is_likely = not least or odds.of_spoofing(track.growth, time, track.allowed_m) > least
     return reason if is_likely else Reason.NONE.value
 
