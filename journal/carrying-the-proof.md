@@ -18,7 +18,7 @@ What has to be shown is "every byte that it had". A disk cannot show that of its
 | a file in `/dev/shm`, named after the server | The supervisor looks at the folder twice a second, and at once when the server dies. | Each start replaces it. |
 | the other servers' memory | An orderly stop leaves a digest there, and the proof itself on the disk. | Each start signs over it before it may vote. |
 
-A look reads only the headers that are new since the last. It finds the end of each Raft log, when its files last changed, and the inode and change time of `server.pid`, which each start writes.
+A look reads only the headers that are new since the last. It finds the end of each Raft log, when its files and its lane's last changed, and the inode and change time of `server.pid`, which each start writes.
 `proof.py` has the three rules by which one look must follow another. At the start, the gate also checks by the seals that each log can be read as far as the looks saw it.
 A look at 23 idle groups takes 1.2 ms of processor time. With `pathlib` it took 2.4 ms.
 
@@ -36,7 +36,8 @@ The peers' memory is their list of recent connections (`CONNZ`). A gate names th
 | The folder is copied to another host and runs there. Then the first host is started again. | A folder that lay unwatched must ask half of the other servers for a later start, and one of them was signed. They may forget, so such a proof also ends after ten minutes. |
 | Real loss of power. | Memory is gone, and nothing was left with the peers. The start passes the gate as before. |
 | A log is cut short in the instant after the kill, before the supervisor looks. | It must reach what was seen while the server lived, and must not end amid an entry. |
-| A log is damaged. | That group alone is withheld. |
+| A Raft log is damaged. | That group alone is withheld. |
+| A lane's own files are damaged, or have changed since the server died. | The same. We first left those out, which [lost saved alerts](bugs/damaged-lane-keeps-proof.md). |
 | An old disk is let in, and crashes before it has caught up. | It has a proof, and that is right. The others counted it as in and behind, and go on doing so. |
 | A rolling upgrade from d751e578. | An old release leaves no proof, and its start rewrites `server.pid`, which ends any. It would not sign, so nothing is left with peers until the upgrade is finished. |
 

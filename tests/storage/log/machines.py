@@ -80,6 +80,9 @@ class _Disk:
     def inspect(self):
         return []
 
+    def unfit_to_lead(self, _damaged):
+        return set()
+
     def positions(self):
         return {group: _end_of(log) for group, log in self.machine.volume.logs.items()}
 
@@ -229,7 +232,7 @@ class Cluster:
         def write(disk, text):
             disk.machine.volume.left = text
 
-        quiet = SimpleNamespace(info=str, warning=str)
+        quiet = SimpleNamespace(info=lambda *_, **__: None, warning=str)
         for module, stand_ins in {
             reporting: {"_report_of": self._report_of},
             gate: {"all_lanes": self.all_lanes, "peer_id": str}

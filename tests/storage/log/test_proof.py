@@ -8,9 +8,11 @@ from pathlib import Path
 
 import pytest
 
+from skywatch.storage.log.server import files
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.guest_book import leave_proof
 from skywatch.storage.log.server.proof import WATCHED_S
+from skywatch.storage.log.server.reports import survey
 from skywatch.testbed.storage.power import Volume
 from skywatch.testbed.storage.servers import Servers
 from skywatch.testbed.storage.traffic import supervise, traffic
@@ -132,3 +134,32 @@ async def test_a_full_disk_lets_one_without_proof_in_and_itself_returns_with_a_s
                 servers.kill("c")
             await flow.advance()
             await flow.check("ab")
+
+
+@pytest.mark.parametrize("is_seen", [True, False], ids=["while down", "unseen"])
+async def test_a_replica_that_has_lost_records_does_not_join_on_its_raft_log(servers, is_seen):
+    """It would lead a stale replica, and the whole one would later drop what those two lack."""
+    servers.keeps_proofs, disk = True, Disk(servers.data_dir("b"))
+    async with traffic(servers) as flow:
+        for name in "wxyz":
+            ledger = await flow.store.ledger(f"{name}{name}")
+            for _ in range(50 if name == "z" else 3):  # two blocks
+                await ledger.append(os.urandom(200_000))
+        await servers.healthy()
+        servers.witness("b").look()
+        servers.kill("c")
+        servers.stop("b")
+        lineage = servers.witness("b").look().lineage
+        lanes = servers.data_dir("b") / "jetstream/skywatch/streams"
+        cut, emptied, headless = (files.blocks(lanes / f"{n}{n}_ledger")[0] for n in "xyz")
+        os.truncate(cut, cut.stat().st_size // 2)
+        emptied.unlink()
+        headless.unlink()
+        if not is_seen:  # as if the server had lived on like this
+            servers.witness("b").begin(lineage, frozenset(), is_starting=False)
+        assert await restarted(servers) == KEPT
+        async with asyncio.timeout(30):
+            while not ((own := (await survey(servers.access))["b"]) and own.running):
+                await asyncio.sleep(0.1)
+        withheld = {disk.lanes()[group] for group in own.withheld}
+        assert withheld == {"xx_ledger", "yy_ledger", "zz_ledger"}

@@ -253,7 +253,7 @@ PLANTED = [
     (is_cut_back_while_frozen, "last.tails | reached", "look.tails"),
     (is_cut_back_after_an_unseen_death, "return is_its_own and", "return"),
     (loses_its_vote_while_down, " or not self.last.is_alive:", ":"),
-    (rots, "self.withheld.union(damaged)", "self.withheld"),
+    (rots, "union(damaged, unfit)", "union(unfit)"),
 ]
 
 

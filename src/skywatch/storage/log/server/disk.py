@@ -2,7 +2,7 @@
 
 import shutil
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -17,6 +17,7 @@ from skywatch.storage.log.server.files import Position, Tail
 
 ROOM_BYTES: Final = 32 << 20  # with less free, a disk counts as full
 META: Final = "_meta_"  # the Raft group of all servers, which says what lanes there are
+RECORDS: Final = "/records"
 SET_ASIDE: Final = "set-aside"
 _CHECKED_BLOCKS: Final = 2  # of 8 MB, at each lane's end; the keeper checks the rest while running
 
@@ -49,12 +50,29 @@ class Disk:
         return {group: position for group, position in found.items() if position.entries}
 
     def tails(self, known: Mapping[str, Tail]) -> dict[str, Tail]:
-        """By Raft group. The server may be running, and a group that it is deleting is left out."""
+        """Of each Raft group's log, and under its name and `RECORDS`, its lane's stamp.
+
+        The server may be running, and what it is deleting is left out.
+        """
         found = {}
         for group in self._groups.glob("*"):
             with suppress(OSError):
                 found[group.name] = files.tail(group, known.get(group.name, Tail()))
+                if lane := files.lane_by_description(group):
+                    found[group.name + RECORDS] = files.stamp(self._lanes / lane)
         return found
+
+    def unfit_to_lead(self, damaged: Container[str]) -> set[str]:
+        """Returns the groups of those lanes, and of any that lacks its oldest or newest records.
+
+        A replica that copies from such a leader drops its own, as if they had been trimmed.
+        """
+        return {
+            group
+            for group, lane in self.lanes().items()
+            if lane in damaged
+            or (group != META and not _has_both_ends(self._lanes / lane, self._groups / group))
+        }
 
     def voters(self, groups: Iterable[str]) -> Voters:
         return {group: files.voters(self._groups / group) for group in groups}
@@ -162,6 +180,17 @@ def _lane_of(group: Path) -> str | None:
     with suppress(OSError, FormatError, KeyError):
         return str(files.metadata(group)["metadata"]["stream"])
     return None
+
+
+def _has_both_ends(lane: Path, group: Path) -> bool:
+    with suppress(OSError, FormatError):
+        blocks, applied = files.blocks(lane), files.applied(group)
+        if not (first := next((each for block in blocks for each in files.messages(block)), None)):
+            return not applied
+        last = next(held[-1] for block in blocks[::-1] if (held := [*files.messages(block)]))
+        begins_well = first[0] == 1 or decode(first[1]).number < decode(last[1]).floor
+        return begins_well and last[0] >= applied
+    return False
 
 
 def _ends_well(lane: Path) -> bool:

@@ -22,7 +22,7 @@ from skywatch.base.private import write_private
 TERM_FILE: Final = "tav.idx"
 DESCRIPTION: Final = "meta.inf"
 
-_RAFT_FILE: Final = re.compile(r"\d+\.blk|snap\.\d+\.\d+|tav\.idx")
+_KEPT_FILE: Final = re.compile(r"\d+\.blk|snap\.\d+\.\d+|tav\.idx")
 _MOST_ELECTIONS: Final = 1 << 32  # with no entry between them
 _BAD_SECTOR: Final = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # the last two are ext4's and XFS's
 _MESSAGE: Final = struct.Struct("<IQQH")  # length, sequence, time, subject length
@@ -35,6 +35,8 @@ _RAFT_ENTRY: Final = struct.Struct("<8xQ24xH")  # its term, and how many command
 _PURGE: Final = b"\0\5"  # a command for the lane, and which
 _SET_PEERS, _ADD_PEER, _REMOVE_PEER = b"\2", b"\3", b"\4"  # commands for the group
 _SNAPSHOT_PEERS: Final = 20  # where they begin
+# Two marks, and then as varints: its messages, bytes, first sequence and last sequence.
+_LANE_STATE: Final = re.compile(rb"\x2a.(?:[\x80-\xff]*[\0-\x7f]){3}([\x80-\xff]*[\0-\x7f])", re.S)
 _PEERS: Final = struct.Struct("<II")  # the group's size, and how many ids follow
 _ID_BYTES: Final = 8
 _ID_DIGITS: Final = string.digits + string.ascii_uppercase + string.ascii_lowercase
@@ -48,13 +50,13 @@ class Position(NamedTuple):
 
 
 class Tail(NamedTuple):
-    """The end of a Raft log as a quick look finds it, with no check of its seals."""
+    """The end of a store as a quick look finds it, with no check of its seals."""
 
     end: Position = Position()
     block: int = 0  # the one with its last entry
     offset: int = 0  # at which that entry begins
     is_torn: bool = False  # part of another follows
-    changed_ns: int = 0  # when any of the group's files last did
+    changed_ns: int = 0  # when any of its files last did
     size: int = 0  # of them all
 
 
@@ -108,20 +110,32 @@ def position(group: Path) -> Position:
     return max([_snapshot_position(group), *(end for end, _ in _raft_entries(group))])
 
 
-def tail(group: Path, known: Tail) -> Tail:
-    """Reads only the headers that follow those of an earlier look."""
-    stats = [*_raft_files(str(group))]
+def lane_by_description(group: Path) -> str | None:
+    """Returns the lane that a group says it belongs to, with no check of the seal."""
+    with suppress(OSError, ValueError, KeyError, TypeError):
+        return str(json.loads((group / DESCRIPTION).read_bytes())["metadata"]["stream"])
+    return None
+
+
+def stamp(store: Path) -> Tail:
+    """Returns only when its files last changed, and their size."""
+    stats = [*_files_of(str(store))]
     changed_ns = max((each.st_ctime_ns for each in stats), default=0)
-    size = sum(each.st_size for each in stats)
+    return Tail(changed_ns=changed_ns, size=sum(each.st_size for each in stats))
+
+
+def tail(store: Path, known: Tail) -> Tail:
+    """Of a Raft group. It reads only the headers that follow those of an earlier look."""
+    *_, changed_ns, size = stamp(store)
     if (changed_ns, size) == (known.changed_ns, known.size):
         return known
     found, is_torn = Tail(), False
-    for block in reversed(blocks(group)):
+    for block in reversed(blocks(store)):
         found = _tail_of(block, known)
         is_torn |= found.is_torn
         if found.end.entries:
             break
-    end = max(found.end, _snapshot_position(group))
+    end = max(found.end, _snapshot_position(store))
     return found._replace(end=end, is_torn=is_torn, changed_ns=changed_ns, size=size)
 
 
@@ -145,6 +159,18 @@ def voters(group: Path) -> frozenset[str]:
     return frozenset(ids if len(ids) == size else ())
 
 
+def applied(group: Path) -> int:
+    """Returns the lane's last sequence as of the group's snapshot. Only later ones are replayed."""
+    if not (snapshot := max(_snapshots(group), key=_end_of, default=None)):
+        return 0
+    data = snapshot.read_bytes()
+    peer_bytes = int.from_bytes(data[_SNAPSHOT_PEERS - 4 : _SNAPSHOT_PEERS], "little")
+    state = data[_SNAPSHOT_PEERS + peer_bytes : -_HASH_BYTES]
+    if not (found := _LANE_STATE.match(state)):
+        raise FormatError(f"{snapshot} does not describe a lane")
+    return sum((byte & 0x7F) << 7 * place for place, byte in enumerate(found[1]))
+
+
 def purged(group: Path) -> int:
     """The last sequence that any purge since the group's snapshot drops, or 0."""
     commands = _group_commands(group)
@@ -152,11 +178,11 @@ def purged(group: Path) -> int:
     return max((int(purge["request"]["seq"]) - 1 for purge in purges), default=0)
 
 
-def _raft_files(group: str) -> Iterator[os.stat_result]:
+def _files_of(store: str) -> Iterator[os.stat_result]:
     """Without `Path`, which would take most of the time of a look."""
-    for folder in (group, f"{group}/msgs", f"{group}/snapshots"):
+    for folder in (store, f"{store}/msgs", f"{store}/snapshots"):
         with suppress(FileNotFoundError), os.scandir(folder) as entries:
-            yield from (entry.stat() for entry in entries if _RAFT_FILE.fullmatch(entry.name))
+            yield from (entry.stat() for entry in entries if _KEPT_FILE.fullmatch(entry.name))
 
 
 def _tail_of(block: Path, known: Tail) -> Tail:

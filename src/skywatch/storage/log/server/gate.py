@@ -92,7 +92,7 @@ class _Gate:
         proof, self._left = self._witness.look(), None
         if not proof and (left := left_proof(access, machine, disk)):
             proof, self._left = self._witness.in_this_boot(left[0]), left[1]
-        self._proof = proof.at_start(positions) if proof and META not in self._damaged else None
+        self._proof = proof and proof.at_start(positions, disk.unfit_to_lead(self._damaged))
         self.lineage = self._proof.lineage if self._proof else time.time_ns()
         self.report = Report(
             secrets.token_hex(8),

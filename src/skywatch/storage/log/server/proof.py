@@ -7,19 +7,20 @@ A disk cannot show this about itself, since a copy would carry the same claim. S
 in memory, which no copy of the disk has, and each look at the folder carries it forward:
 
 - While the server lives, its Raft logs may only grow.
-- The first look after its death must find them no shorter, not cut amid an entry, and not written
-  since it can have lived.
-- From then on they must not change at all.
+- The first look after its death must find them no shorter, and not cut amid an entry. Neither they
+  nor its lanes' records may have been written since it can have lived.
+- From then on none of those may change at all.
 
-A log that fails is withheld, and waits for the gate as it would with no proof.
+A group that fails is withheld, and waits for the gate as it would with no proof.
 """
 
+from collections.abc import Iterable
 from typing import Final
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from skywatch.storage.log.server.disk import META, Positions
+from skywatch.storage.log.server.disk import META, RECORDS, Positions
 from skywatch.storage.log.server.files import Position, Tail
 
 LOOK_S: Final = 0.5
@@ -36,7 +37,7 @@ class Look(Struct, frozen=True, kw_only=True):
     uptime_s: float
     wall_ns: int
     is_alive: bool  # the server was, until after the logs had been read
-    tails: dict[str, Tail]  # by Raft group
+    tails: dict[str, Tail]  # as `Disk.tails` names them
 
 
 class Proof(Struct, frozen=True, kw_only=True):
@@ -58,21 +59,23 @@ class Proof(Struct, frozen=True, kw_only=True):
         unwatched_s = look.uptime_s - last.uptime_s
         if not 0 <= unwatched_s <= (WATCHED_S if look.mount is None else LET_GO_S):
             return None
-        groups = last.tails.keys() | look.tails.keys()
+        stores = last.tails.keys() | look.tails.keys()
+        changed = (name for name in stores if not self._is_kept(name, look.tails.get(name)))
         return replace(
             self,
-            withheld=self.withheld | {g for g in groups if not self._is_kept(g, look.tails.get(g))},
+            withheld=self.withheld | {name.removesuffix(RECORDS) for name in changed},
             last=replace(look, is_alive=False),
             was_let_go=self.was_let_go or unwatched_s > WATCHED_S,
         )
 
-    def at_start(self, readable: Positions) -> "Proof | None":
-        """Returns the proof with its damaged logs withheld, or None if no group can be joined.
+    def at_start(self, readable: Positions, unfit: Iterable[str] = ()) -> "Proof | None":
+        """Returns the proof with its damaged groups withheld, or None if no group can be joined.
 
         `readable` is how far the server will be able to read each log, by its checksums.
+        The groups that are `unfit` have a whole log, but would pass on the gaps in their records.
         """
         damaged = (g for g in self.last.tails if not self._reaches(g, readable.get(g, Position())))
-        withheld = self.withheld.union(damaged)
+        withheld = self.withheld.union(damaged, unfit)
         return None if META in withheld or self.last.is_alive else replace(self, withheld=withheld)
 
     def _reaches(self, group: str, end: Position) -> bool:
