@@ -18,5 +18,6 @@ But a follower takes its leader's first sequence for a trim.
 The snapshot says exactly how far a lane must reach, and needs no watching.
 
 **What is left.** Damage in the middle of a lane that changes no file's time, and lies before its last 16 MB, is found only by the keeper's scrub. By our reading, such a gap makes no follower drop records.
+And once the third server answers, the gate lets a damaged replica in on its Raft log, as it always has. If that one then leads while the whole one goes away again for long, the same loss could follow. That was not staged.
 
 Test: `test_a_replica_that_has_lost_records_does_not_join_on_its_raft_log` in tests/storage/log/test_proof.py.
