@@ -20,13 +20,14 @@ Its late verdict is not counted as a sending, so it takes no `seq` from a later 
 
 ## What it gave
 
-Each row is 600 worlds of mixed faults, with about 5.6 million messages. The first row's seeds shaped the rules. Each later row's were fresh, and what it found was then cured.
+Each row is 600 worlds of mixed faults, with about 5.6 million messages. The first row's seeds shaped the rules. Each later row's were fresh, and most of what it found was then cured. [The last row's were not](bugs/mixed-faults-remain.md): 21 of its orders are in one world.
 
 | engine | seeds | short | second `seq` | spare | order | against a counter | wrong `after_seq` | no verdict for 2 s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 691f682a | 20001 to 20600 | 10 | 16 | 23 | 28 | 19 | 12 | 3,440 |
 | 8941f2b3, and one more cure | 40001 to 40600 | 0 | 0 | 0 | 3 | 0 | 6 | 3 |
 | edc28cef | 50001 to 50600 | 0 | 2 | 2 | 1 | 1 | 1 | 0 |
+| 120802e1 | 60001 to 60600 | 0 | 0 | 1 | 23 | 0 | 3 | 0 |
 
 The checker changed after the first row. It counts apart the copies from before any source had counted a repeat, of which the second row had 545.
 It also counts apart the orders that only a stalled log belies, where no counter had come. The third row had 49.
@@ -38,7 +39,11 @@ With no fault, `detection.py` on seeds 5100 to 5102 has 951 spoofs and 5.2 milli
 | `mixed` | 94%; 94% | 98%; 98% | 99.989%; 99.953% | 472; 513 | 100; 1,923 |
 | `no-clocks-untrained` | 42%; 43% | 61%; 60% | 99.910%; 99.842% | 1,152; 3,004 | 3,492; 5,157 |
 
-The last column is the known cost of counting: a first repeat that no one counter shows. The extra late verdicts with no clocks were a mistake, at the cold start: the rule on unsure paths also took well-heard messages. It now takes only lone ones.
+The last column is the known cost of counting: a first repeat that no one counter shows. The extra late verdicts with no clocks were a mistake, at the cold start: the rule on unsure paths also took well-heard messages. It now takes only lone ones, which leaves 1,504 late and 99.866% with a `seq`.
+That share is under 99.9% because the grade counts those unshown repeats as messages.
+
+In the worlds of mixed faults, 600 now have 2,000 to 5,400 bytes that were sent once and got a spare late verdict, where they had 400. All have a copy with no counter. That is the price of the rule of 2 s.
+Dating and identity have 3,565 lines, which misses the aim of 3,447. The engine took 1.0 to 1.3 µs a reception on `mixed`, against 1.1 to 1.8 at 691f682a, in three runs each on a busy machine.
 
 ## The other kinds
 

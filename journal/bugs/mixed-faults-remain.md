@@ -1,6 +1,6 @@
 # Worlds of mixed faults still break a promise now and then
 
-**Open** for about one order in 3 million messages, where a queue meets a stalled log. Found by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
+**Open.** The last 600 fresh worlds had 23 wrong orders, 3 wrong `after_seq` and one spare late verdict, in 5.6 million messages. It was first found with far more, by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
 
 | breach | of 5.6 million messages | seeds to start from |
 | --- | --- | --- |
@@ -24,4 +24,16 @@ An independent review of the tests ran the pinned worlds that the hundred seeds 
 **What is left.** In seed 50313, a queued lap took its `seq` two places after one that its counter shows to be later. It seems to have got its verdict late, and only the last numbered message's copies are kept to compare it with.
 In seed 50394, a copy with no counter and a guessed time followed a later message. Its first copy was stalled, and the only counter that had come had stepped. Neither was traced further.
 
-Tests: tests/core/engine/test_mixed_faults.py, and test_mixed_remains.py, where those two are expected to fail.
+Seeds 60001 to 60600 were run on 120802e1. We read their copies, and changed nothing.
+
+| seed | breaches | what the copies show |
+| --- | --- | --- |
+| 60415 | 21 orders | All counters had stepped, so a slow copy had no zero, and its first copy was stalled. It went by its arrival. Untried: treating a counter with no zero as the rule on unsure paths treats no counter. |
+| 60034 | 1 order | The same, by a slower second path. |
+| 60134 | 1 order | Two queued counters put it before a numbered message, and it took a `seq` all the same. |
+| 60049, 60272 | 3 `after_seq` | A steady feed with no counter had just become 5 s slower, so a numbered message was far out in time. |
+| 60314 | 1 spare | A frozen aircraft, with counters that step back in a queue. It may be a gap that an early time filled. |
+
+The same runs had false `sent` in seeds 50184, 50266, 60260 and 60413, of which 60260 had 1,301, and false alerts in 50407 and 60036. Those were not traced.
+
+Tests: tests/core/engine/test_mixed_faults.py, and test_mixed_remains.py, where five of those seeds are expected to fail.

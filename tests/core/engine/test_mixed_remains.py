@@ -65,6 +65,6 @@ def test_rough_times_outvote_no_honest_message(mixture):
 
 
 @pytest.mark.xfail(reason="mixed-faults-remain", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("seed", [50313, 50394])
-def test_a_queued_message_beside_a_stalled_log_keeps_its_order(seed):
+@pytest.mark.parametrize("seed", [50313, 50394, 60415, 60272, 60314])
+def test_nor_is_one_where_steps_queues_and_stalled_logs_meet(seed):
     assert not any(count(draw(seed), WRONG).values())
