@@ -11,7 +11,7 @@ from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.scenario import JUMPS, SCENARIOS
 from skywatch.testbed.simulator.simulation import START
 from tests.core.engine.failures import as_tables, healthy, run
-from tests.core.engine.mixtures import SKY
+from tests.core.engine.mixtures import SKY, WRONG, count, draw
 from tests.core.engine.stage import Stage, cruise
 from tests.core.engine.test_promises import BREACHES
 from tests.core.engine.test_repeats import judged
@@ -80,3 +80,8 @@ def test_copies_that_are_delayed_separately_are_no_step_of_the_crowd(seed):
     list(map(pipeline.judge, world.take_in(world.frames), world.times))
     assert np.count_nonzero(pipeline.model.radios["zero"]) > 20
     assert np.count_nonzero(pipeline.model.radios["zero_since"]) < 3
+
+
+@pytest.mark.xfail(reason="steps-in-queues-convict", strict=True, raises=AssertionError)
+def test_counters_that_all_step_back_in_a_queue_convict_nobody():
+    assert count(draw(32365), {"false": WRONG["false alert"]}) == {"false": 0}
