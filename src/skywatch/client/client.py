@@ -116,6 +116,12 @@ class Client:
         """Like `area_events`, for the parts of the region that go blind."""
         return self._notices("/v1/coverage/notices", "/v1/coverage/gaps", "gaps", cursor, after)
 
+    def warnings(
+        self, cursor: Path | None = None, *, after: int | None = None
+    ) -> AsyncGenerator[dict[str, Any], None]:
+        """Like `area_events`, for the aircraft that are flying towards interference."""
+        return self._notices("/v1/warnings/notices", "/v1/warnings", "warnings", cursor, after)
+
     async def _notices(
         self, stream: str, listing: str, field: str, cursor: Path | None, after: int | None
     ) -> AsyncGenerator[dict[str, Any], None]:
@@ -129,7 +135,7 @@ class Client:
                 await asyncio.sleep(RETRY_S)
                 continue
             for event in current[field]:
-                if event["state"] != "ended" and event.get("announced", True):
+                if event.get("state") != "ended" and event.get("announced", True):
                     yield event
             position.last = str(current["seq"])
         async with contextlib.aclosing(self._numbered(stream, position, cursor)) as notices:

@@ -1,11 +1,13 @@
 """Warnings of who is next, from the dispatcher to an operator."""
 
 import asyncio
+import contextlib
 import threading
 import time
 
 import numpy as np
 
+from skywatch.client import Client
 from skywatch.live.delivery import source
 from tests.live.delivery.outcomes import WEST, change, with_fix, without_fix
 from tests.live.gateway.rig import WAIT_S, Stream
@@ -42,6 +44,10 @@ async def test_a_warning_is_saved_streamed_and_listed_until_its_aircraft_is_stru
     assert told["expected_lat"] > told["lat"] and 0 < told["expected"] - told["issued"] < 300
     listed = await api.ask("get", "/v1/warnings")
     assert (listed["warnings"], listed["seq"]) == ([told], 1)
+    client = Client([str(api.gateway.make_url(""))], "west")
+    for after in None, 0:
+        async with contextlib.aclosing(client.warnings(after=after)) as warnings:
+            assert await anext(warnings) == told
     rig.dispatcher.cancel()
     await rig.start_dispatcher("b")
     other = await rig.gateway("b")
