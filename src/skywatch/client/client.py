@@ -236,7 +236,7 @@ class Client:
         saved = None
         async with contextlib.aclosing(self._stream(path, position)) as events:
             async for event in events:
-                if event.kind in ("alert", "area_event", "gap"):
+                if event.kind in ("alert", "area_event", "gap", "warning"):
                     yield event.data
                 if cursor and position.stream and position.last != saved:
                     write_private(cursor, msgspec.json.encode(position))

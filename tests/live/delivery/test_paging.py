@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from datetime import datetime
 
 import aiohttp
 import pytest
@@ -120,6 +121,18 @@ async def test_alertmanager_notifies_once_and_is_reminded_after_a_restart(
         await until_firing("SkywatchAreaEvent", "SkywatchIncident")
         await rig.shards[0].say(changes=[now_change(99, "closed", FAR, began, ending="cleared")])
         await until_firing("SkywatchAreaEvent")
+
+
+async def test_alertmanager_is_told_of_every_end_as_an_earlier_dispatcher_may_have_paged(served):
+    rig, url, posted = served
+    await add(rig, hook := Webhook(url, SECRET, area_events=True, format="alertmanager"))
+    await attack(rig, "opened", began := int(time.time()))
+    await cursors_saved(rig, hook, alert=21)
+    member = now_change(7, "closed", WEST, began, ending="cleared")
+    await rig.shards[0].say(changes=[member])
+    await cursors_saved(rig, hook, alert=22)
+    (end,) = (each for body in posted for each in body if each["labels"]["id"] == member.incident)
+    assert datetime.fromisoformat(end["endsAt"]).timestamp() <= time.time()
 
 
 @pytest.mark.parametrize(

@@ -56,6 +56,12 @@ async def test_a_jam_affects_its_stretch_and_is_named_by_its_airspace(rig, tmp_p
     assert answer["legs"][2]["to"]["name"] == "EHAM"
     assert await states(api, at(47, 5), at(53, 5), token="east") == ["unknown"]
 
+    spells = (await api.ask("get", "/v1/spells"))["spells"]
+    spots = [
+        (at(each["lat"], each["lon"]), at(each["lat"], each["lon"] + 0.001)) for each in spells
+    ]
+    assert [await states(api, *spot) for spot in spots] == [["affected"]] * 20
+
     (listed,) = (await api.ask("get", "/v1/area-events"))["area_events"]
     assert [each["id"] for each in listed["airspace"]][:2] == ["EBBU", "LFFF"] and listed["near"]
     for path in "/v1/area-events/{area_event}", REPORT:

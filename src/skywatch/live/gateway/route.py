@@ -23,7 +23,9 @@ from skywatch.formats.reports import Passes
 from skywatch.live.airspace.landmarks import aerodrome_named
 from skywatch.live.gateway import coverage, interference
 from skywatch.live.gateway.gateway import GATEWAY, json_response, read_body
+from skywatch.live.gateway.history import AlertTables
 from skywatch.live.gateway.incidents import dated
+from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.maps import MAPS
 from skywatch.live.gateway.queue import Queue
 
@@ -34,6 +36,8 @@ STATES: Final = "affected", "often_affected", "blind", "unknown", "thin", "clear
 QUEUE = web.AppKey("routes", Queue)
 
 _STEP_KM: Final = 4.0
+_AROUND_KM: Final = 15.0  # a place where an aircraft was struck: about a minute of flight
+_LATELY_S: Final = 3600.0
 _OF_COVERAGE: Final = {"covered": "clear", "lost": "blind", "outside": "unknown"}
 
 routes = web.RouteTableDef()
@@ -62,6 +66,7 @@ class _Sky(NamedTuple):
     """What is known now."""
 
     events: list[AreaEvent]
+    circles: list[Array]  # for each event, rows of latitude, longitude and radius in km
     coverage: Coverage | None
     last_day: Passes
     is_delayed: bool
@@ -79,8 +84,21 @@ async def route(request: web.Request) -> web.Response:
         events = [
             areas.describe(name, head["time"]) for name in areas.events if areas.going_on(name)
         ]
-        sky = _Sky(events, await coverage.standing_map(app), last_day, head["delayed"])
+        circles = await app[INDEX].ask(
+            lambda history: [_circles(history, operator, each, head["time"]) for each in events]
+        )
+        sky = _Sky(events, circles, await coverage.standing_map(app), last_day, head["delayed"])
         return json_response(head | await app[MAPS].call(_checked, fixes, sky, operator))
+
+
+def _circles(history: AlertTables, operator: Operator, event: AreaEvent, now: float) -> Array:
+    """An event's own circle leaves out its farthest victims, so each of those has one too."""
+    whole = event.struck_lat, event.struck_lon, event.struck_radius_km
+    members = history.joined(operator.id, event.area_event, now - _LATELY_S)
+    places = [spell.struck for _, spell in members if spell.struck]
+    own = np.reshape([(at.lat, at.lon, (at.radius_km or 0) + _AROUND_KM) for at in places], (-1, 3))
+    juts_out = apart_km(own[:, 0], own[:, 1], *whole[:2]) + own[:, 2] > whole[2]
+    return np.vstack([whole, own[juts_out]])
 
 
 def _fixes(waypoints: list[_Waypoint]) -> list[_Fix]:
@@ -138,8 +156,8 @@ def _stretches(
     counts = _rows(sky.last_day.cells, sky.last_day.counts[:, :2], cells).tolist()
     often = [any(each) and interference.describe(each)["level"] != "low" for each in counts]
     struck: list[list[str]] = [[] for _ in range(count)]
-    for event in sky.events:
-        within = apart_km(lat, lon, event.struck_lat, event.struck_lon) <= event.struck_radius_km
+    for event, circles in zip(sky.events, sky.circles, strict=True):
+        within = (apart_km(lat[:, None], lon[:, None], *circles.T[:2]) <= circles[:, 2]).any(axis=1)
         for at in np.flatnonzero(within[1:] | within[:-1]):
             struck[at].append(event.area_event)
 

@@ -61,7 +61,10 @@ class Bodies:
             return await self._standard(message) if self._passes(subject) else None
         if subject.state in _ENDS:
             was_paged = self._standing.pop(_id(subject), None) or self._needs_page(subject)
-            return self._text([await asyncio.to_thread(self._page, subject)]) if was_paged else None
+            # An earlier dispatcher may have paged it, and Alertmanager ignores a needless end.
+            if was_paged or self._hook.format == "alertmanager":
+                return self._text([await asyncio.to_thread(self._page, subject)])
+            return None
         if _id(subject) in self._standing:
             return None if self._needs_page(subject) else self._folded(_id(subject))
         if isinstance(subject, Alert) and self._matters(subject := self._latest(subject)):
