@@ -77,4 +77,13 @@ These were used to choose: 51 `inland` and 13 `coast` all-round sources and 18 b
 
 **Wrong guess.** We expected crossings to halve the error at once. In ten minutes an aircraft flies only 140 km, and most victims are those of the first stroke. The error of a strong source then comes from hills that lower its horizon on one side, which looks just like a transmitter further the other way. Half an hour of traffic helps: four all-round sources inland were put 13 to 32 km out.
 
+**On fresh worlds** [the manual's figures](../docs/reports.md#the-source) meet the aim of 30 and 50 km, in radii of 100 and 200, after half an hour. Within ten minutes they miss it inland: 38 km in 107, where the last fit had 44 in 150 on other seeds.
+
+**What it cost.** `benchmarks/sources.py --seed 7302 --trials 60` gives the fit only one moment. Its regions are smaller and still hold 98% or more, but four of its six errors are 3 to 6 km larger. We did not find which change did that.
+
+| median error; radius | plain | few | hills | coast | beam | coast and beam |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 12; 124 | 41; 255 | 27; 188 | 28; 180 | 84; 181 | 69; 228 |
+| now | 15; 114 | 45; 207 | 33; 141 | 33; 140 | 78; 160 | 70; 191 |
+
 **Not tried.** Where flights regain their fix, and the step from degraded to lost.

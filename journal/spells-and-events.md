@@ -97,3 +97,21 @@ A Bayes factor over transmitters, with heights and graded edges, separated them 
 | Part a stroke more readily if it is wider than a horizon | It was cut, announced twice, and merged again. |
 
 The other changes have their own files: [strays](bugs/event-swallows-spoof.md), [backlogs](bugs/jam-in-backlog-unlisted.md), [neighbours](bugs/neighbour-keeps-event-open.md), [shared events](bugs/faint-sources-share-event.md), [the source](locating-sources.md#flights) and [warnings](warnings.md).
+
+### The result of that
+
+These are 200 `inland` and 75 `look-alikes` worlds from seed 2000 on, at 738da749. They were fresh but for four, which showed [early endings](bugs/neighbour-keeps-event-open.md) and [early starts](bugs/broken-aircraft-date-event.md), and which we then used for the cures. The first column is the table above, on other seeds.
+
+| | before | now | wanted |
+| --- | --- | --- | --- |
+| exactly one event, within 10 s | 250 of 280 | **296 of 334** | 95% |
+| an event within 10 s | 271 of 280 | 321 of 334 | |
+| pairs with clean traffic between that shared an event | 0 of 64 | **3 of 93** | none |
+| false events among look-alikes | 0 in 5,110 flight-hours | 0 in 5,409 | none in 5,000 |
+| beside sources, events of which most aircraft were not victims | 5 in 12,180 | 2 in 14,436 | |
+| ended, three minutes after the source stopped | 55 of 61 | 78 of 79 | |
+| ended while a source was on | 1 of 150 | 0 of 400 | none |
+
+So the endings are mended, and the 89% has not moved. The old code shared 4 of 67 pairs in the tuning worlds, so its none of 64 was luck.
+Here two thirds of the misses had a second event: half of those merged later, and half were a neighbour's that held some of the victims. Grouping still goes by circles and corridors.
+The next thing to try is to let [the source's fit](locating-sources.md#flights) decide between one transmitter and two, before the second notice. It takes 0.2 to 0.5 s, and the notice has about 4 s to spare.

@@ -31,3 +31,17 @@ The chances are about right: warnings that said 0.51 on average came true in 46%
 **Wrong guess.** We first counted a loss as warned only if the warning was under 310 s old. A lower threshold then seemed to warn of fewer, since an early warning lapses and its successor comes too late. What matters is that one stands a minute before.
 
 **Not tried.** Using where a degraded aircraft's figures fell, which fixes its receiver's strength to within a few dB.
+
+## The result
+
+These seeds, from 2000 on, were not used to choose.
+
+| worlds | losses warned a minute ahead | warnings followed by a spell | warned flights for which one was |
+| --- | --- | --- | --- |
+| 15 `lasting` | 436 of 525 | 781 of 1,683 | 724 of 1,110 |
+| 7 `lasting-coast` | 147 of 168 | 344 of 742 | 332 of 512 |
+| 60 `inland`, of ten minutes | 266 of 447 | 493 of 991 | 539 of 991 |
+
+So the aim is met by flight, and missed by four points by warning: a flight that lingers is warned again every five minutes. The short worlds have fainter sources, beams and spoofers, and there it is missed by far.
+
+`benchmarks/event_storm.py` times a fit and a forecast apart from the dispatcher's turns. With 1,000 victims among 180,000 aircraft a fit took 0.4 to 0.9 s under a profiler. `test_a_fit_that_never_ends_holds_up_no_alert` shows that no alert waits for one.
