@@ -20,7 +20,8 @@ What has to be shown is "every byte that it had". A disk cannot show that of its
 
 A look reads only the headers that are new since the last. It finds the end of each Raft log, when its files and its lane's last changed, and the inode and change time of `server.pid`, which each start writes.
 `proof.py` has the three rules by which one look must follow another. At the start, the gate also checks by the seals that each log can be read as far as the looks saw it.
-A look at 23 idle groups takes 1.2 ms of processor time. With `pathlib` it took 2.4 ms.
+A look at 23 idle groups and their lanes takes 3.4 ms of processor time on a busy host, which is 0.7% of a core for each server.
+The Raft logs alone took 1.2 ms, and 2.4 ms with `pathlib`. In 26 kills and stops under heavy writes and trims, no group was withheld without cause.
 
 The peers' memory is their list of recent connections (`CONNZ`). A gate names the connections by which it asks for reports, so no report can be used without signing.
 

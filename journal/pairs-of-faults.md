@@ -45,3 +45,34 @@ For an empty disk, the two worlds differ only in what C holds.
 - The other disk lacks a lane altogether. That wait is not needed for safety: JetStream elects no leader with an empty replica's vote until all three are there.
 
 Both end when room is made.
+
+## On real machines
+
+`python -m tests.faults.pairs` gives each machine a network namespace and a file system of its own, in three data centres 20 to 80 ms apart. A loss of power shuts that file system down, and a full disk holds the machine's whole folder.
+It can strike any two of nine harms on any two of nine roles, which is 6,561 pairs at over a minute each. **Only these 15 were run**, with 50 receivers that each fed two machines, and two to four cores for a cluster.
+None broke a promise other than one of speed, and none lost a reception that a node had kept.
+
+The last column is the time from the start of the second fault until the last second with a p99 of over 5 s had been delivered. On three machines the second fault lasts 8 s, and on six 30 s.
+
+| machines | first | second | outcome | late for |
+| --- | --- | --- | --- | --- |
+| 3 | cut, dispatcher | pause, ingest | T | 0 s |
+| 3 | slow disk, archiver | reboot, storage | T | 0 s |
+| 3 | reboot, keeper | full disk, calibrator | R | 14 s |
+| 3 | power, scorer | kill, storage | R | 17 s |
+| 3 | empty disk, ingest | reboot, keeper | R | 18 s |
+| 3 | kill, storage | full disk, ingest | R | 21 s |
+| 3 | power, storage | reboot, learner | R | 32 s |
+| 3 | power, scorer | reboot, dispatcher | R | 33 s |
+| 3 | cut, dispatcher | reboot, scorer | R | 36 s |
+| 3 | full disk, gateway | power, scorer | R | 28 s, and 44 s in another run |
+| 3 | full disk, dispatcher | empty disk, gateway | W | 56 s |
+| 6 | power, scorer | power, scorer | T | 0 s |
+| 6 | full disk, storage | old disk, scorer | T | 0 s |
+| 6 | cut, dispatcher | empty disk, storage | T | 0 s |
+| 6 | slow disk, scorer | pause, storage | T | 0 s |
+
+In the reboot of 33 s, the stop took 8 s, of which nats-server took 5 s and was then killed. It was down for 8 s. Then 5 s went on starting, 2 s at the gate, and 6 s on elections.
+In the 28 s, the gate waited 6 s for the full disk to give up its place.
+
+After a loss of power, `status` passed 31 to 65 s after the repair, and on six machines `delayed` showed again for a moment after 47 s. Neither is traced.

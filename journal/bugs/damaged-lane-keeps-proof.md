@@ -17,6 +17,8 @@ But a follower takes its leader's first sequence for a trim.
 **What failed.** We first held a lane's end to the same rule as a Raft log's, that it only grows. After a start, nats-server cuts a lane back and fills it again from its log, so a second restart soon after was refused.
 The snapshot says exactly how far a lane must reach, and needs no watching.
 
+In the finder's scene, the two lanes were then withheld until C returned, none of 18 alerts was lost, and the cluster mended itself. That is one run.
+
 **What is left.** Damage in the middle of a lane that changes no file's time, and lies before its last 16 MB, is found only by the keeper's scrub. By our reading, such a gap makes no follower drop records.
 And once the third server answers, the gate lets a damaged replica in on its Raft log, as it always has. If that one then leads while the whole one goes away again for long, the same loss could follow. That was not staged.
 

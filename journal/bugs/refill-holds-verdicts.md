@@ -41,3 +41,5 @@ On nine machines of their own, in three more, it passed after 28 to 32 s, and th
 
 **Test.** `test_status_passes_within_120_s_of_an_empty_disk_however_large_the_archive` in
 tests/history/archive/test_spreading.py. It is expected to fail. The held verdicts have no test.
+
+**Not tried.** A machine that copies could count as [slow](../slow-machines.md), so that no duty returns to it meanwhile. That would also send its feeders away after every short catch-up, and needs runs at peak to judge.
