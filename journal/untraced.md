@@ -8,7 +8,6 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | no verdict | One message of 400,000 after all scorers paused, and one of 237,000 in an overloaded `world`. With no fault, one verdict of 4 million never reached its operator, nor one `lost` of 785. | [growth](growth-runs.md); the last two at peak, on an independent simulator |
 | no verdict | A change of engine left 11 runs of repeated bytes short of verdicts, and one pair misordered, in 9 million messages. | [a rolling upgrade](rolling-upgrades.md) at peak |
 | order | Six of 57 million messages were against both orders, and five pairs in other runs. | [far apart](failing-over-far-apart.md); [losing a data centre](losing-a-data-centre.md) |
-| early | `lost` came 0.2 to 0.6 s early. | the same two |
 | routing | Just after a reshard, 8 track points missed an incident's distant operator. | the run with healing and a reshard |
 | late | `delayed` lasted 21.3 s after a storage outage, where 20 is promised. Why all three standbys take over after one is not known either. | [second copies](second-copies.md); [cheap lateness](cheap-lateness.md) |
 | misdated | 31 of 51,400 verdicts were over 1 s out, and up to 24 s. | a run with healing, a removal and a restore |
@@ -22,3 +21,4 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | late | 28 deliveries took over 5 s, and up to about 6.4 s, around a data centre's freeze. | the same run |
 | fewer clean | From a cold start with no clocks, the share of `clean` fell from 70.0 to 66.1%. | `no-clocks-untrained`, seed 0, against d751e578 |
 | order | With uneven feeders on three cores and no fault, one pair was against the inferred order of messages. | seed 4105, before [the second sign](two-signs.md) |
+| order | From a cold start with no clocks, the grader counted one `seq` twice and 12 errors of order in three worlds. d751e578 has 3 and 23. | `no-clocks-untrained`, seeds 5100 to 5102 |
