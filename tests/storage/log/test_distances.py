@@ -80,6 +80,22 @@ async def test_a_data_centre_is_just_lost_only_when_its_last_server_falls_silent
     assert said == [False, True, False]
 
 
+@pytest.mark.parametrize(
+    ("reached", "is_connected"), [("a2 b1", False), ("a1 a2 b1", True), ("a2 b1 c1", True)]
+)
+async def test_two_servers_of_two_data_centres_are_cut_off_from_five_replicas(
+    links, monkeypatch, reached, is_connected
+):
+    async def knock(_machines):
+        return {*reached.split()}
+
+    links.learn(links.access._replace(replicas=5))
+    for name in [*links.all.keys() - reached.split()] * 10:
+        links.all[name].age()
+    monkeypatch.setattr(bus := Store(links, "a2").bus, "_reached", knock)
+    assert (bus.connected, await bus.is_cut_off()) == (is_connected, not is_connected)
+
+
 async def test_a_far_leader_is_written_to_directly_until_it_fails_to_answer(links, monkeypatch):
     asked = []
 

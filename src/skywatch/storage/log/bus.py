@@ -59,7 +59,7 @@ class Bus(ABC):
     @property
     @abstractmethod
     def connected(self) -> bool:
-        """Whether this process reaches linked servers in at least half of the failure domains."""
+        """Whether it reaches as many linked servers as a majority, in half the failure domains."""
 
     @property
     def has_just_lost_a_datacenter(self) -> bool:
@@ -77,7 +77,7 @@ class Bus(ABC):
     async def is_cut_off(self) -> bool:
         """Whether it is not connected, and processes on other machines may be.
 
-        They cannot be unless two failure domains are out of its reach.
+        They cannot be unless two failure domains, or enough servers for that, are out of its reach.
         """
 
     @property

@@ -8,6 +8,7 @@ from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from functools import partial
 
+from skywatch.base.spreading import majority
 from skywatch.storage.log.access import Server
 from skywatch.storage.log.bus import Bus, Inbox, Message
 from skywatch.storage.log.hedging import abandon
@@ -28,9 +29,13 @@ class NatsBus(Bus):
 
     @property
     def connected(self) -> bool:
+        return self._are_enough({name for name, link in self._links.all.items() if link.linked})
+
+    def _are_enough(self, machines: set[str]) -> bool:
         domains = self._domains()
-        reached = {domain for name, domain in domains.items() if self._links.all[name].linked}
-        return 2 * len(reached) >= len({*domains.values()})
+        servers = machines & domains.keys()
+        is_spread = 2 * len({domains[name] for name in servers}) >= len({*domains.values()})
+        return is_spread and len(servers) >= majority(self._links.access.replicas)
 
     def _domains(self) -> dict[str, str]:
         """The failure domain of each server."""
@@ -50,8 +55,10 @@ class NatsBus(Bus):
         if self.connected:
             return False
         domains = self._domains()
-        reached = {domains[machine] for machine in await self._reached({*domains})}
-        return len({*domains.values()} - reached) > 1 and not self.connected
+        reached = await self._reached({*domains})
+        silent = {*domains.values()} - {domains[machine] for machine in reached}
+        is_outnumbered = len(silent) > 1 or self._are_enough(domains.keys() - reached)
+        return is_outnumbered and not self.connected
 
     async def _reached(self, machines: set[str]) -> set[str]:
         loop, tls = asyncio.get_running_loop(), self._links.access.tls
