@@ -71,7 +71,10 @@ async def test_an_area_event_is_a_resource(rig, api, monkeypatch):
     (listed,) = (await api.ask("get", "/v1/area-events"))["area_events"]
     assert (listed["area_event"], listed["state"]) == (name, "opened")
     await say(rig, api, *ring(6, "closed"))
-    assert [each.event.state for each in await alerts.events.after("west", 1)] == ["ended"]
+    (ending,) = await alerts.events.after("west", 1)
+    assert ending.event.state == "ended"
+    assert await alerts.events.after("west", 0) == [opening, ending]
+    alerts.events._newest.clear()  # so it must come from the log
     assert await alerts.events.after("west", 0) == [opening]
 
     alerts.state.areas.events.clear()  # as an hour later
