@@ -13,6 +13,7 @@ from skywatch.client import Client, RefusedError
 from skywatch.testbed.simulator.saving import write_world
 from skywatch.testbed.simulator.scenario import Jamming
 from skywatch.testbed.simulator.simulation import Simulation
+from skywatch.testbed.storage.servers import free_ports
 from tests.cluster.live import SMALL, Run
 from tests.live.airspace.skies import feature, written
 from tests.support.cluster import Cluster, skywatch, wait_until, write_operators
@@ -144,3 +145,11 @@ def test_one_command_gives_views_of_the_archive(run):
     stored = dict(database.sql("select id, verdict from verdicts").fetchall())
     assert stored and stored.items() <= {(v["id"], v["verdict"]) for v in run.verdicts + run.late}
     assert database.sql("select count(*) from receptions where frame is null").fetchall() == [(0,)]
+
+
+def test_an_administrator_lists_the_addresses_that_are_paged(run):
+    url = f"http://127.0.0.1:{free_ports(1)[0]}/hook"
+    run.cluster.run("webhooks", "add", "air", url, "--format", "slack")
+    assert run.cluster.run("webhooks", "list").stdout.split()[4:7] == ["air", url, "slack"]
+    run.cluster.run("webhooks", "remove", "air", url)
+    assert url not in run.cluster.run("webhooks", "list").stdout

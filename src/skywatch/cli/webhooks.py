@@ -6,8 +6,9 @@ from typing import Any, get_args
 import click
 
 from skywatch.cli._cluster import config_option
+from skywatch.cli._display import print_rows
 from skywatch.cluster import edits, logs
-from skywatch.cluster.access import commit, connect, majority_answers, withdraw
+from skywatch.cluster.access import commit, connect, current_registry, majority_answers, withdraw
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Change, WebhookFormat
 
@@ -66,6 +67,18 @@ def add(operator: str, url: str, config: Config, **settings: Any) -> None:
 async def _last_step(config: Config) -> int:
     async with connect(config) as (store, _registry), majority_answers(config):
         return await (await store.log(logs.ALERTS)).last()
+
+
+@command.command("list")
+@config_option
+def list_(config: Config) -> None:
+    """Show each operator's addresses."""
+    rows = [
+        [operator.id, hook.url, hook.format, "stopped by a 410" if hook.gone else "in force"]
+        for operator in current_registry(config).operators.values()
+        for hook in operator.webhooks
+    ]
+    print_rows(("operator", "address", "format", "state"), rows)
 
 
 @command.command()

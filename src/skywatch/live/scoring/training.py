@@ -23,7 +23,7 @@ from skywatch.core.engine.judging.listening import SPAN
 from skywatch.core.engine.samples import Training, joined, no_training
 from skywatch.core.learning.regions.division import Division, division_of
 from skywatch.core.model.sites import Sites
-from skywatch.live.scoring import earlier_training
+from skywatch.migrations import training as earlier_training
 from skywatch.storage.log import Bus, Inbox
 from skywatch.storage.log.bus import MESSAGE_BYTES
 

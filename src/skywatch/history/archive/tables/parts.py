@@ -13,13 +13,13 @@ import pyarrow.parquet as pq
 from skywatch.base.jit import Array
 from skywatch.history.archive.manifest import File, Part
 from skywatch.history.archive.sources import Fetched
-from skywatch.history.archive.tables import first_format
 from skywatch.history.archive.tables.contents import Contents
 from skywatch.history.archive.tables.entries import entries_table, rows_of
 from skywatch.history.archive.tables.frames import Aircraft, among, heads_of
 from skywatch.history.archive.tables.linking import link, unlink, with_lists
 from skywatch.history.archive.tables.records import with_receiver_ids
 from skywatch.history.archive.tables.verdicts import compacted, expanded, ticks_table, with_floats
+from skywatch.migrations import archive_parts
 
 _ROWS: Final = 1 << 26  # long row groups and pages, for what is only ever read whole
 _VERDICT_ROWS: Final = 1 << 16  # one aircraft's are together, and can be read alone
@@ -79,7 +79,9 @@ def decode_part(fetched: Fetched, aircraft: Aircraft = None) -> Contents:
     """Only these aircraft's records. Receptions and verdicts must be fetched together."""
     part, files = fetched
     if is_first_format(part):
-        return first_format.decode({name: table_of(data) for name, data in files.items()}, aircraft)
+        return archive_parts.decode(
+            {name: table_of(data) for name, data in files.items()}, aircraft
+        )
     tables = {name: table_of(data) for name, data in files.items() if name not in _LINKED}
     contents = Contents(rows_of(tables.pop("entries")) if "entries" in tables else ())
     if files.keys() & _LINKED:
