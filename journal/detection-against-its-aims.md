@@ -78,7 +78,7 @@ The simulated rows are from `benchmarks/detection.py everyday coasts jamming-dra
 
 ## The whole run at 52931e26
 
-[The manual](../docs/detection.md#results) has its figures, on seeds from 97000. `everyday` has 93.96; 97.97, which is one episode short of each aim.
+[The manual](detection-rules.md#results) has its figures, on seeds from 97000. `everyday` has 93.96; 97.97, which is one episode short of each aim.
 All three real rows **miss** their aims in 30 s: jumps by 0.8, drags by 0.4 and entering spoofs by 3.5. [On these seeds, 2335af33 misses them too](cost-of-the-fixes.md#engine-5-against-2335af33-on-real-timing).
 We ran neither this nor the comparison with 2335af33 again after the engine's later fixes, up to 4e0a4fc5.
 

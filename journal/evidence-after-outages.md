@@ -13,7 +13,7 @@ aircraft are grossly spoofed. That is now `benchmarks/detection.py outages`.
 | with the first three cures below | 0 | 13 | 81.3% |
 | with all | 0 | 0 | 82.7% |
 
-We traced the second row's 13, so these seeds are no longer fresh. [Detection](../docs/detection.md#under-faults) reports on others.
+We traced the second row's 13, so these seeds are no longer fresh. [Detection](detection-rules.md#under-faults) reports on others.
 There were four causes, and we had guessed none of them.
 
 ## A straight line through a gross misfit

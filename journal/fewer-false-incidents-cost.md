@@ -22,4 +22,4 @@
 
 But unkind worlds lost 752 of 4,490 alerts in 30 s. Drags at a cold start fell from 57 to 35%, in all three runs. Most of the loss at the edges of an attack was in one run, 704 to 533 in 5 s. One run of `no-clocks` also fell from 72.9 to 67.8% clean, which is not traced. The whole took 28% more processor time, which we did not split up.
 
-**Next.** We did not trace the lost alerts. The likely cause is that [no bearing is known to be direct](bugs/echoes-delay-drags.md) at a cold start, so that every range may be 900 m out. Try each allowance alone on `cold-drags`, and try weighing an echo by how common they are in the network.
+**Since.** The allowance for echoes was the cause at a cold start, and [odds have replaced it](odds-against-echoes.md).

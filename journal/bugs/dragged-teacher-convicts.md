@@ -1,6 +1,6 @@
 # At a cold start, a dragged aircraft teaches the clocks, which then convict an honest one
 
-**Open.** It is rarer, and no longer confirmed. Found on real timing, seed 4214, where an honest aircraft got a confirmed incident.
+**Open,** as a rate of unconfirmed incidents: 4 of 300 fresh cold starts in the real recording's hardest five minutes, and none of 300 ordinary real seeds. Found on real timing, seed 4214, where an honest aircraft got a confirmed incident.
 
 **Cause.** Three pairs of aircraft passed for proof that every counter ran at a wrong rate, and a district's clocks were forgotten. The new lines were fitted to a dragged aircraft.
 An honest one counted as a second teacher, because one of its pegs lay where the two lines crossed. Lines that were built on those were 2.5 km out, and stated 50 m.
@@ -10,4 +10,4 @@ An honest one counted as a second teacher, because one of its pegs lay where the
 
 **What is left.** Where only two aircraft join two groups of young clocks, the link can follow the dragged one. The honest one then gets an unconfirmed incident.
 
-Tests: tests/core/learning/clocks/test_line.py, test_misscaled.py and test_misleading.py. Two real starts in the last are expected to fail.
+Tests: tests/core/learning/clocks/test_line.py, test_misscaled.py and test_misleading.py. One real start in the last is expected to fail.

@@ -1,6 +1,6 @@
 # An error of 650 m opened an incident, if the claim was ahead of the aircraft
 
-**Open.** About 1 in 50 drifts that stop at 650 m is alerted. Found by an independent test of verdicts. All of eight such aircraft were alerted, and at 620 m too.
+**Open,** as a matter of odds. About 1 in 50 drifts that stop at 650 m is alerted, and each halving of that costs three points of alerts in 5 s. Found by an independent test of verdicts. All of eight such aircraft were alerted, and at 620 m too.
 
 The 680 m was measured from the claim moved 0.3 s forward, and compared with an estimate that has its own error. A steady error is
 estimated anew for minutes, so it needs a margin. The ranges must now rule out the whole disc of 700 m round the claim itself.

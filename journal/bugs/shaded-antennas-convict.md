@@ -1,6 +1,6 @@
 # Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 
-**Open.** A very deep shade can convict until it has been learned: the incident is [never confirmed](../confidence.md), and its evidence names this cause. The other world is an aircraft 200 km from its claim, on the side of the loud hearers. Found by an independent test of detection. It is no regression: dc5d1df gave 7 to 17 incidents in three of these worlds.
+**Open,** as a rate of unconfirmed incidents: none of 4,800 honest aircraft under a shade of 12 dB, and 4 of 1,600 under 20 dB before the last rule below. A very deep shade can convict until it has been learned: the incident is [never confirmed](../confidence.md), and its evidence names this cause. The other world is an aircraft 200 km from its claim, on the side of the loud hearers. Found by an independent test of detection. It is no regression: dc5d1df gave 7 to 17 incidents in three of these worlds.
 
 - **Promise:** only spoofed aircraft have an incident.
 - **Trigger:** 20 receivers with no counters, in a city 120 km wide, all hear their eastern half 12 dB weaker, as under a mountain range. There is no saved model.
