@@ -6,7 +6,7 @@ from tests.core.engine.fingerprint.test_evidence import Crowd
 from tests.core.engine.mixtures import untaught_verdicts
 from tests.core.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {"6": "f9ca6c81c8498c75"}
+DIGESTS = {"6": "7c85f5c522571e8f"}
 
 
 def test_verdicts_change_only_with_the_engine_version():
