@@ -5,7 +5,6 @@ One file for each: how it showed, its cause, and what was tried.
 ## Open
 
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
-- [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
 - [dragged-teacher-convicts](dragged-teacher-convicts.md): At a cold start, a dragged aircraft teaches the clocks, which then convict an honest one
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [echoes-delay-drags](echoes-delay-drags.md): A thinly heard drag is alerted later, where no bearing is known to be free of echoes
@@ -18,36 +17,35 @@ One file for each: how it showed, its cause, and what was tried.
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
 - [honest-drifts-alerted](honest-drifts-alerted.md): Honest aircraft are alerted as drifting, where clocks are cheap or hearers few
-- [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
 - [interrupted-moves-lock-gate](interrupted-moves-lock-gate.md): A move that is interrupted twice can leave the gate shut with every node up
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
+- [memos-collide](memos-collide.md): Two memos of one aircraft can share a key
 - [mixed-faults-remain](mixed-faults-remain.md): Worlds of mixed faults still break a promise now and then
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
-- [replay-on-slow-feeds-judged-twice](replay-on-slow-feeds-judged-twice.md): Beside replay attacks, slow feeds with no counters get messages judged twice
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for a day is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
-- [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
+- [slow-group-says-sent](slow-group-says-sent.md): At a cold start, a slow group's first zeros can give a late `sent`
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
+- [steps-in-queues-convict](steps-in-queues-convict.md): Counters that all step back in a queue can get an honest aircraft an incident
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
-- [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
-- [young-zeros-judge-twice](young-zeros-judge-twice.md): At `growth`, two slow feeds gave a message a second `seq`
 
 ## Limits
 
 For each, a test stages two worlds that give the same bytes.
 
 - [delay-not-shown](delay-not-shown.md): No status covered what a feeder's kernel held after a cut
+- [disks-fill-untrimmed](disks-fill-untrimmed.md): With one archiver left, nothing is trimmed
 - [duct-without-clocks](duct-without-clocks.md): Without clocks, an aircraft that is heard through a duct gets an incident
 - [event-lapses-unchanged](event-lapses-unchanged.md): A mark can lapse though its source has not changed
 - [faint-sources-share-event](faint-sources-share-event.md): Two faint sources that come on together can share an event
@@ -56,14 +54,18 @@ For each, a test stages two worlds that give the same bytes.
 - [forgers-frame-aircraft](forgers-frame-aircraft.md): Receivers that forge timestamps can frame an honest aircraft
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that has lost power or has another disk waits
 - [guessed-bytes-outvote](guessed-bytes-outvote.md): A feeder that knows a message's bytes beforehand takes its verdict
+- [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
 - [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
 - [radios-pause-alike](radios-pause-alike.md): Two busy radios that pause alike pass for two feeds in a queue
+- [replay-on-slow-feeds-judged-twice](replay-on-slow-feeds-judged-twice.md): Beside replay attacks, slow feeds with no counters get messages judged twice
 - [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
+- [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
 - [small-source-under-way](small-source-under-way.md): A small source that is never seen to come on gets its event late, or none
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
 - [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
 - [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
+- [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 
 ## Cured, or stated in the manual as a limit
 
@@ -95,6 +97,7 @@ For each, a test stages two worlds that give the same bytes.
 - [blurred-towns-false-incidents](blurred-towns-false-incidents.md): Where receivers stand in a few towns, sites listed 200 m out opened incidents on honest aircraft
 - [both-nodes-close](both-nodes-close.md): Two nodes could each close one of a feeder's two connections
 - [brief-full-disk-stops-all](brief-full-disk-stops-all.md): With one machine down, five seconds of a full disk on another stopped every verdict
+- [broken-aircraft-date-event](broken-aircraft-date-event.md): Aircraft that were broken already dated an event minutes early
 - [broken-ipv6-stops-feeder](broken-ipv6-stops-feeder.md): `skywatch feed` never connected if a name's first address was silent
 - [busy-twins-exported-twice](busy-twins-exported-twice.md): `export` doubled a busy counterless feed after a pause, a slow takeover or a late redial
 - [calibrator-deaf-after-add](calibrator-deaf-after-add.md): A calibrator that missed `receivers add` never learned again
@@ -123,6 +126,7 @@ For each, a test stages two worlds that give the same bytes.
 - [clocks-slow-after-upgrade](clocks-slow-after-upgrade.md): After an upgrade amid jamming, clocks took 20 s to return, and short spoofs were missed
 - [closing-changes-largest-offset](closing-changes-largest-offset.md): Closing an incident changed its largest offset
 - [closing-cuts-incident-export](closing-cuts-incident-export.md): An incident's export shrank when it closed
+- [compiled-at-first-use](compiled-at-first-use.md): A scorer compiled three functions amid traffic
 - [console-cannot-leave-public-gateway](console-cannot-leave-public-gateway.md): With public certificates, the console could not move to another gateway
 - [console-hides-what-matters](console-hides-what-matters.md): The console drew the eye to the wrong things
 - [console-keeps-old-gateways](console-keeps-old-gateways.md): An open console never learns of new gateways
@@ -139,6 +143,7 @@ For each, a test stages two worlds that give the same bytes.
 - [damaged-backup-passes](damaged-backup-passes.md): `backup` and `restore` passed a damaged backup
 - [damaged-group-never-mended](damaged-group-never-mended.md): A Raft group that had lost its name was never mended
 - [damaged-index-changes-alerts](damaged-index-changes-alerts.md): One flipped bit in a gateway's index changed its alerts
+- [damaged-lane-keeps-proof](damaged-lane-keeps-proof.md): A disk with a damaged lane kept its proof, and saved alerts were lost
 - [damaged-leader-stalls-copy](damaged-leader-stalls-copy.md): A damaged leader could stall the mending of another replica for good
 - [damaged-parcel-crash-loop](damaged-parcel-crash-loop.md): One bit in a held file crashed an ingest node for ever
 - [damaged-spool-stops-feeder](damaged-spool-stops-feeder.md): One bad block in the spool stopped `skywatch feed` for good
@@ -378,6 +383,7 @@ For each, a test stages two worlds that give the same bytes.
 - [overload-judges-twice](overload-judges-twice.md): In an overload, a message whose copies waited at two ingest nodes got two late verdicts
 - [padding-holds-up-alerts](padding-holds-up-alerts.md): Padding for proxies held up alerts on a thin line
 - [page-answers-for-dead-connection](page-answers-for-dead-connection.md): A dead connection answered for a working receiver
+- [page-never-resolved](page-never-resolved.md): An Alertmanager page outlived its incident by a day
 - [parked-aircraft-open-jamming](parked-aircraft-open-jamming.md): Parked aircraft were tracked, and opened a jamming event
 - [parked-export-quadratic](parked-export-quadratic.md): `export` took time by the square of a parked transmitter's rows
 - [parted-echo-doubles](parted-echo-doubles.md): An echo that a freeze parted from its original was taken for a repeat
@@ -459,6 +465,7 @@ For each, a test stages two worlds that give the same bytes.
 - [rotation-keeps-slipped-authority](rotation-keeps-slipped-authority.md): An authority or password that was slipped in during a rotation outlived it
 - [rotation-shows-partial](rotation-shows-partial.md): Rotating the credentials showed `partial` for a few seconds
 - [rounded-sites](rounded-sites.md): Sites rounded to two decimals opened incidents on honest aircraft
+- [route-clear-where-struck](route-clear-where-struck.md): A route was `clear` at the place where an aircraft had just been jammed
 - [row-number-names-operator](row-number-names-operator.md): A region with no `id` property took its row's number
 - [sample-mistakes-engine](sample-mistakes-engine.md): After an upgrade was undone and done again, `replay --sample` drew verdicts that it could not compute
 - [sampled-verdicts-unreceived](sampled-verdicts-unreceived.md): A test found 278 of 1,000 replayed verdicts unreceived
@@ -606,3 +613,4 @@ For each, a test stages two worlds that give the same bytes.
 - [wrong-height-nothing-to-fix](wrong-height-nothing-to-fix.md): A height that was kilometres out got "There is nothing to fix"
 - [wrong-heights-convict](wrong-heights-convict.md): In a high city, receivers listed at the wrong height opened incidents on honest aircraft
 - [wrong-site-on-a-chain](wrong-site-on-a-chain.md): On a chain of receivers, one site that is 3 km or more out can open an incident
+- [young-zeros-judge-twice](young-zeros-judge-twice.md): At `growth`, two slow feeds gave a message a second `seq`
