@@ -7,7 +7,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
 - [dragged-teacher-convicts](dragged-teacher-convicts.md): At a cold start, a dragged aircraft teaches the clocks, which then convict an honest one
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
-- [echoes-delay-drags](echoes-delay-drags.md): A thinly heard drag is alerted later, where no bearing is known to be free of echoes
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
@@ -26,19 +25,23 @@ One file for each: how it showed, its cause, and what was tried.
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
+- [radios-pause-alike](radios-pause-alike.md): Two busy radios that pause alike pass for two feeds in a queue
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for a day is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
+- [shared-address-is-degraded](shared-address-is-degraded.md): Two aircraft with one address can be listed as degraded
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
+- [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
 - [slow-group-says-sent](slow-group-says-sent.md): At a cold start, a slow group's first zeros can give a late `sent`
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
 - [steps-in-queues-convict](steps-in-queues-convict.md): Counters that all step back in a queue can get an honest aircraft an incident
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
+- [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 
 ## Limits
 
@@ -57,15 +60,12 @@ For each, a test stages two worlds that give the same bytes.
 - [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
 - [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
-- [radios-pause-alike](radios-pause-alike.md): Two busy radios that pause alike pass for two feeds in a queue
 - [replay-on-slow-feeds-judged-twice](replay-on-slow-feeds-judged-twice.md): Beside replay attacks, slow feeds with no counters get messages judged twice
-- [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
 - [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
 - [small-source-under-way](small-source-under-way.md): A small source that is never seen to come on gets its event late, or none
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
 - [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
 - [uneven-feeders-lose-frames](uneven-feeders-lose-frames.md): With uneven feeders, a few receptions went unrecorded as data centres failed
-- [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 
 ## Cured, or stated in the manual as a limit
 
@@ -166,6 +166,7 @@ For each, a test stages two worlds that give the same bytes.
 - [dropped-minus-sign](dropped-minus-sign.md): Three neighbouring sites without their minus sign convicted every aircraft that they heard
 - [duct-with-clocks](duct-with-clocks.md): Six clocks convicted an honest aircraft that they heard through a duct
 - [ducting-opens-incidents](ducting-opens-incidents.md): Honest aircraft heard through a duct got incidents, though every clock was good
+- [echoes-delay-drags](echoes-delay-drags.md): A thinly heard drag was alerted later, where no bearing was known to be free of echoes
 - [empty-operators-file-revokes](empty-operators-file-revokes.md): An operators' file that listed none revoked every token
 - [ended-gap-unmarkable](ended-gap-unmarkable.md): A gap that had ended could not be marked
 - [ended-jam-looks-live](ended-jam-looks-live.md): A jam that had stopped looked like one that goes on
@@ -484,7 +485,6 @@ For each, a test stages two worlds that give the same bytes.
 - [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
 - [shared-address-called-wild](shared-address-called-wild.md): Honest aircraft that share an address were convicted of hopping
 - [shared-address-hides-spoof](shared-address-hides-spoof.md): A spoof on an address that two others share was missed
-- [shared-address-is-degraded](shared-address-is-degraded.md): Two aircraft with one address can be listed as degraded
 - [shared-delay-splits-dates](shared-delay-splits-dates.md): A delay that all counters shared gave one sending two times
 - [shared-uuid-takes-turns](shared-uuid-takes-turns.md): Two stations with one UUID took turns, and were never quarantined
 - [short-export-misses-named-id](short-export-misses-named-id.md): A short period's export could lack an id that a verdict names, or repeat its neighbour's row

@@ -37,3 +37,5 @@ Seeds 60001 to 60600 were run on 120802e1. We read their copies, and changed not
 The same runs had false `sent` in seeds 50184, 50266, 60260 and 60413, of which 60260 had 1,301, and false alerts in 50407 and 60036. Those were not traced.
 
 Tests: tests/core/engine/test_mixed_faults.py, and test_mixed_remains.py, where five of those seeds are expected to fail.
+
+Seeds 60260 (185 false `sent`), 60413 (12) and 60036 (two false alerts) are expected failures in tests/core/engine/test_open_bugs.py.

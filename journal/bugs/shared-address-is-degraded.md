@@ -1,6 +1,6 @@
 # Two aircraft with one address can be listed as degraded
 
-Open, and rare. Found by `benchmarks/degraded.py`: in 50 worlds of 450 aircraft, three addresses were listed though no figure had fallen. Each was shared by a sound transponder and a poor old one.
+**Open**, and rare. Found by `benchmarks/degraded.py`: in 50 worlds of 450 aircraft, three addresses were listed though no figure had fallen. Each was shared by a sound transponder and a poor old one.
 A later change to the poll left one listing, of no length, in the worst of those worlds. The others were not run again.
 
 **Cause.** Figures are followed by address, and a status frame has no position that could say whose it is.

@@ -1,6 +1,6 @@
 # One clock that slipped put track points outside their radius
 
-**Limit.** It is cured for every fault that the frames or the calibrator can show, and for echoes. What is left has the same bytes as a sound world: see the end. Found by an independent test: amid jamming, one clock of six slipped by microseconds.
+**Open** for three hearers on bearings that are taken for direct, while the calibrator is staged to vouch for a sick clock: 66% of points are inside under a drift, and 13% under a steady error. That has the same bytes as a sound world, but giving no point would be safe in both, so it is no limit. It is cured for every fault that the frames or the calibrator can show, and for echoes. Found by an independent test: amid jamming, one clock of six slipped by microseconds.
 
 **Cause.** Only a frame of five or more could leave out a mistimed copy, and nothing remembered whose it was. Smaller frames were refused until the track ended. It then began again from three ranges, which always fit.
 
@@ -67,9 +67,9 @@ On seeds 140000 to 140009, which were not tuned to, 98.0; 99.9; 100% are inside 
 **Not taken.** We guessed that jamming lets the clocks bend together, and added the offset that their teachers could hide. It took the worst world only from 86 to 87%.
 Allowing every range 900 m, direct or not, gave 93.5%, and doubled the radii of kind worlds.
 
-**The limit.** Three hearers, of whom one was always wrong, hear just what another place would give, however large the error. So do four, if only one looks from its direction. The only answer that is safe for any error is never to give such a point.
+**What is left.** Three hearers, of whom one was always wrong, hear just what another place would give, however large the error. So do four, if only one looks from its direction. The only answer that is safe for any error is never to give such a point.
 The staged shares under 95% are of a calibrator that goes on vouching for a clock that is over 900 m out. On a bearing that is wrongly called direct, any such error escapes too. A real calibrator sees either from the next aircraft that has a fix, and with none it stops vouching, and the radius grows.
 
 One of the 360 tuning aircraft was followed at a second place, 130 km out, for 56 points. An echo at one of its four hearers kept the true place from fitting.
 
-Tests: tests/core/engine/test_sick_clocks.py.
+Tests: tests/core/engine/test_sick_clocks.py, and an expected failure in test_open_bugs.py.

@@ -1,6 +1,6 @@
 # After every counter steps back 4 s, some gross spoofs get no alert
 
-**Open**, as a missed alert: 2 of 205 in 40 fresh worlds with such a step. None of them alerted an aircraft that was not alerted without it. Found by an independent test of the engine. Eight prompt receivers' counters all step back 4 s, and aircraft then jump 18 km for 40 s each.
+**Open**, as a missed alert: 3 of 205 in 40 fresh worlds with such a step. None of them alerted an aircraft that was not alerted without it. Found by an independent test of the engine. Eight prompt receivers' counters all step back 4 s, and aircraft then jump 18 km for 40 s each.
 Two worlds alerted 13 of 16 and 5 of 6, against all with no step. 2335af33 alerted 15 and 4. Clean verdicts halve too.
 
 Ten simulated worlds of 12 receivers were then given the same step. Three lost an alert, and one of those also alerted an honest aircraft.
@@ -15,6 +15,6 @@ and the second has 12,100 `clean` verdicts where it had 7,564. The honest aircra
 With no step only the test of its jump convicts it. Ten of the eleven clocks are back within 5 s, and the last takes 11.
 Since engine 6 it is alerted; we did not trace which of its changes did that. Untried: carrying the lines over a step that they share.
 
-Seeds 101 to 140 lose one alert each in 118 and 130, which are untraced.
+Seeds 101 to 140 lose one alert each in 101, 118 and 130, which are untraced. At 691f682a they lost 2 of 204, in 130 and 131. So 118 passed before it became an expected failure, though the rate is much the same.
 
 Test: tests/core/engine/test_stepping_clocks.py, where seed 118 is expected to fail.

@@ -1,6 +1,6 @@
 # With no counters, bytes that come back with others in between are short of a verdict
 
-**Limit**, until some source has counted a repeat of that aircraft. Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
+**Open**, until some source has counted a repeat of that aircraft. The hundred worlds of mixed faults have 37 such copies. Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
 
 Forty aircraft hover, and their fixes wobble by 6 m. Each of 14 receivers with no counter hears half of the messages. Of 9,159 messages, two runs were 8 and 7 verdicts short.
 None was when the fixes stood still, or when the receivers had counters. Frozen or hovering aircraft whose altitude flickers by one step were 12 short in a world of 32,580 messages.
@@ -32,4 +32,5 @@ Tests: tests/core/engine/test_recurrence.py, and test_returning.py for the slow 
 
 **Traced.** Of the four copies that were left in seed 401, three came before any source had counted a repeat, and one came 8 s after the last count. One count now opens [the rule of 2 s](../one-sided-proofs.md) for all
 that aircraft's bytes, until 10 s later. The test checks from the world's truth that every copy which still lacks a verdict is of the first kind.
-No answer is safe in both worlds. A verdict for each such copy would judge nearly every message twice wherever a feed with no counter is seconds behind.
+We filed this as a limit, and an independent review refused that. A late verdict for each such copy is lawful in both worlds. It is only dear, since it would judge nearly every message twice wherever a feed with no counter is seconds behind.
+The expected failure is in tests/core/engine/test_open_bugs.py.

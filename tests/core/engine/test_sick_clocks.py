@@ -50,7 +50,7 @@ def assert_inside(receivers, fault, direct, least_points_hz):
 
 @pytest.mark.parametrize(
     ("receivers", "fault"),
-    [*product((4, 5, 6), ("slips once", "keeps slipping")), (8, "drifts")],
+    [*product((4, 5, 6), ("slips once", "keeps slipping")), (4, "drifts"), (8, "drifts")],
 )
 def test_nineteen_points_in_twenty_are_inside_their_radius(receivers, fault):
     assert_inside(receivers, fault, ALL_DIRECT, 0.5)
@@ -59,7 +59,7 @@ def test_nineteen_points_in_twenty_are_inside_their_radius(receivers, fault):
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("receivers", [3, 4, 6])
 def test_so_they_are_on_bearings_that_may_echo(receivers, fault):
-    assert_inside(receivers, fault, 0, 0.03 * receivers)
+    assert_inside(receivers, fault, 0, 0.3 if receivers > 3 else 0.09)
 
 
 @pytest.mark.parametrize("seed", [1, 7])
