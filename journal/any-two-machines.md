@@ -120,5 +120,7 @@ Three whole groups, as under `up`, would have been less code still, but would ha
 
 ## Unfit machines
 
+With the wait set to 10 s, one run of 21 lost a machine again as it returned: on busy cores its new server had sat at the gate for 17 s. So an ailment must last a minute, however short the wait.
+
 A machine whose keeper calls it full, slow or half dead counts as dead. The trouble is its return: with no work and no keeper it seems well at once, and would be taken back and lost again every ten minutes.
 Its own supervisor knows that it was running when it was lost, and so says that it is resting, for six times the wait. A restart ends that, which gives an administrator a way to say "mended" with no new command.

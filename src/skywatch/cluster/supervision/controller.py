@@ -25,6 +25,8 @@ from skywatch.storage.log import Store
 from skywatch.storage.log.server import moving
 
 LOOK_S: Final = 1.0
+LEAST_AILING_S: Final = 60.0
+"""However short the wait for healing. A server that is only starting does no work either."""
 _IDLE_S: Final = 30.0  # between looks at the replicas, while no change is wanted
 
 _log = structlog.get_logger()
@@ -37,6 +39,7 @@ class Controller:
         self._dead_since: dict[str, float] = {}
         self._holding: set[str] | None = None
         self._unfit: set[str] = set()
+        self._ailing: set[str] = set()  # of those, the ones whose keepers say so
         self._at_rest = 0, 0  # the versions of the layout and the registry when it last was
 
     async def run(self, store: Store, registry: StoredRegistry) -> None:
@@ -84,6 +87,7 @@ class Controller:
             answers = await self._ask(layout.machines)
             unfit = {name for name, status in answers.items() if not status.is_fit}
             self._unfit = unfit | computing - answers.keys()
+            self._ailing = {name for name, status in answers.items() if status.ailment}
             await asyncio.sleep(SAMPLE_EVERY_S)
 
     async def _is_in_charge(self, store: Store, layout: Layout) -> bool:
@@ -100,7 +104,11 @@ class Controller:
 
     async def _advance(self, registry: StoredRegistry, layout: Layout) -> None:
         limit_s, now = registry.settings.heal_after_s, uptime()
-        overdue = [name for name, at in self._dead_since.items() if limit_s and now - at > limit_s]
+        overdue = [
+            name
+            for name, at in self._dead_since.items()
+            if limit_s and now - at > max(limit_s, LEAST_AILING_S * (name in self._ailing))
+        ]
         if not overdue and self._at_rest == (layout.version, registry.version):
             return
         receivers = sum(bool(receiver.uuid_digest) for receiver in registry.receivers)
