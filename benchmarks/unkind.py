@@ -1,8 +1,8 @@
 """Counts false incidents in the worlds that are hardest on clocks, and checks each stated doubt.
 
-    python benchmarks/unkind.py                              # 4,000 honest hours of each family
-    python benchmarks/unkind.py cheap-clocks --seed 0 --worlds 10
-    python benchmarks/unkind.py --python ../earlier/.venv/bin/python    # another release's engine
+    python -m benchmarks.unkind                              # 4,000 honest hours of each family
+    python -m benchmarks.unkind cheap-clocks --seed 0 --worlds 10
+    python -m benchmarks.unkind --python ../earlier/.venv/bin/python    # another release's engine
 
 Each seed is a new world, with its own size and rates of faults. Tune on seeds below 1000, and
 report on the default ones. Alerts are of the spoofs that two or more receivers heard.
@@ -20,12 +20,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 import click
-import judge_recording
 import numpy as np
 import pyarrow as pa
 from rich.console import Console
 from rich.table import Table
 
+from benchmarks import judge_recording
 from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.model.clocks import CLOCK, Proof
