@@ -50,6 +50,9 @@ A map of all flights would draw a disc round each lone receiver. Showing only we
 Compiling everything for `x86-64-v3` at all times would make every cache portable, but would change what a machine with a newer processor runs from a clone. So the wheel's code is a read-only second place to look. It is used only if
 the source's digest, Numba's version and Python's all match, and the processor has those features.
 
+The wheel is 7.7 MB. Installed with no bytecode, on two cores of a busy host, a first `up` of the demo passed `status` after 44 s, in one run. Of that, 21 s went on bytecode and on loading each role once to see that it was compiled. So the aim of 20 s is not shown.
+That run also found [functions that no warm-up called](bugs/compiled-at-first-use.md).
+
 ## A volunteer's map
 
 Every version of the learned cells is kept for ever, so a receiver's reach on any day needs no new store. The price is that each answer decodes every receiver's cells. Answers are made one at a time, with a rest of three times as long.
@@ -57,4 +60,4 @@ The list of what it helped to catch is only in the calibrator's memory, and is l
 
 ## Not built
 
-A container file.
+A container file, since we had no container engine to build and run one with.

@@ -2,7 +2,9 @@
 
 import json
 import math
+import re
 import time
+from datetime import UTC, datetime, timedelta
 
 import pytest
 import shapely
@@ -299,10 +301,14 @@ async def test_a_link_that_is_punctuated_or_cut_short_is_understood_or_explained
         "history&since=1000.": "Out by",
         "report=nonsense": "names no report",
         "history&since=soon": "not a date",
-        "interference=9999-12-31": "No flight was counted",
+        "interference=2099-12-31": "No flight was counted",
+        "interference=9999-12-31": "Day, UTC",
     }.items():
         await page.goto(f"/#token=west&{address}")
         await expect(page.locator("#panel")).to_contain_text(words)
+    today = datetime.now(UTC).date()
+    days = re.compile(f"{today}|{today - timedelta(days=1)}")  # midnight may just have passed
+    await expect(page.get_by_label("Day, UTC")).to_have_value(days)
 
 
 async def test_a_token_signs_in_with_its_prefix_and_is_signed_out_when_revoked(opened):
