@@ -137,15 +137,16 @@ def test_many_honest_aircraft_on_one_address_are_no_hopping_claim(aircraft, cloc
     assert not stage.incidents
 
 
-def test_a_spoof_is_alerted_though_two_others_hold_the_tracks_of_its_address():
+@pytest.mark.parametrize(("beat_s", "by_s"), [(0.5001, 26), (0.5, 26.2), (0.4999, 26.7)])
+def test_a_spoof_is_alerted_though_two_others_hold_the_tracks_of_its_address(beat_s, by_s):
+    """At 0.5 s, a message falls exactly on a limit of time, and rounding picks its side."""
     stage = Stage()
     for start_s, place in (0.15, passing_by(40, 30)), (0.3, passing_by(-50, -20)):
         stage.fly(start_s, 40, place, place)
-    for t in np.arange(20, 40, 0.5001):  # or its messages fall exactly on a limit of time
+    for t in np.arange(20, 40, beat_s):
         stage.send(t, cruise(t, north_km=20), cruise(t))
-    stage.run()
-    (alert,) = opened(stage)
-    assert alert.issued - T0 < 26
+    (alert,) = opened(stage.run())
+    assert alert.issued - T0 < by_s
     assert holds_truth(alert)
 
 

@@ -57,9 +57,12 @@ def test_nor_does_one_whose_first_second_of_traffic_happens_to_fit():
     assert len(np.concatenate(mistimed_in_a_hundred_districts(9659))) < 20
 
 
-@pytest.mark.xfail(reason="late-district-believes-offset", strict=True)
-def test_nor_does_any_one_clock():
-    assert not any(map(len, mistimed_in_a_hundred_districts(9653)))
+STILL_DOES = pytest.mark.xfail(reason="late-district-believes-offset", strict=True)
+
+
+@pytest.mark.parametrize("seed", [40, pytest.param(9653, marks=STILL_DOES)])
+def test_nor_does_any_one_clock(seed):
+    assert not any(map(len, mistimed_in_a_hundred_districts(seed)))
 
 
 def test_the_offset_is_found_and_only_its_aircraft_are_given_it():
