@@ -90,3 +90,30 @@ At first a segment kept only the aircraft that were suspect in it or later, whic
 for 90 s, however soon its incident closes, and an export takes 30 s more after the closing. On a thinned store one incident's
 export fell from 3,348 receptions to 2,897, and a short incident lost the end of its evidence. Now the suspects of two minutes on
 each side count too. That goes by `through`, which follows the ticks: after an outage, many segments are listed at one time.
+
+## The files, as of 0.6
+
+A segment has the format `archive/3`.
+
+| files | a row is | main columns |
+| --- | --- | --- |
+| `receptions-*` | one copy of a message, on one connection | `receiver`, `server_time`, `signal`; `flags` and `connection`, as below; what the views need |
+| `verdicts-*` | a verdict, revision or late verdict | the API's fields but `id`, with `frame` as bytes, and `time`, `lat`, `lon` and `resolution_km` as decimals; `message` |
+| `tracks-*` | a track point | the API's, and `tick` |
+| `alerts-*`, `area_events-*` | an alert; an opening or ending | as in `export`, but without `operators` |
+| `uptimes-*` | a span in which a receiver was listening | `receiver`, `since`, `through` |
+| `unplaced-*` | a copy of another frame from an aircraft with no position | the same as the next, with `receiver`, `clock`, `signal`, `lag_s` and `flags` |
+| `squitters-*` | an identification message | `server_time`; `head` and `body`, its first 4 bytes and next 7 |
+| `entries-*` | one entry of a log | `log`, `number`, and as `data` whatever the tables above leave out: model versions and checkpoints whole |
+
+A reader must know Parquet's byte-stream-split encoding, as DuckDB 2.0 and PyArrow do. Model versions hold volunteers' exact positions, so keep the archive private.
+The views take `archive/2` too. They leave out release 0.1's segments, of format `archive/1`, which every command still reads.
+
+| field | meaning |
+| --- | --- |
+| `server_time` | When the node read it. |
+| `lag_s` | How much longer it took to arrive than its feed's fastest frames, by the receiver's own counter. |
+| `connection` | Tells the receiver's connections apart. |
+| `flags` | The sum of: 1 if its counter runs steadily at 12 MHz; 2 if that is a Radarcape's time of day; 4 if it came in a backlog; 8 if it is no evidence, like an MLAT result; 16 if its lag is unsure, as in a connection's first second or while a quiet feed is behind; 32 if it is not judged, as in a flood; and 64 times the number of times running, up to three, that the connection had already sent those bytes. |
+
+`export receptions` reads ten minutes on each side of its period. Its columns `logged_ids` and `logged_times` list every row that was taken for one reception, so nothing is thrown away.

@@ -56,3 +56,35 @@ CPU time for each second of simulated traffic, inside the whole pipeline, while 
 Keeping settled samples only for receivers that prompt ones leave short halved the cost, and raised the median error in
 the test world from 7 to 9 m. At growth a receiver costs twice as much, probably because the solver's arrays leave the
 cache. Islands are independent, so the next step would be to split by region, or to give the solver a coarse grid.
+
+## The steps round the solver, as of 0.6
+
+| step | why |
+| --- | --- |
+| Scorers send about ten copies a second for each receiver. | The cost then follows receivers, and not traffic. |
+| Differences between two aircraft at two receivers test the claims first. | They need no clock, and show [an offset that aircraft share](shared-offsets.md). |
+| Each copy is compared with what the others predict, with the claim's own error fitted too. | Agreement vouches for a clock. Only disagreement from several aircraft in a row quarantines it, since one may be spoofed. |
+| The solver lets every claim be 400 m out. | Corrections then rest on the clocks agreeing about some position, so a drag bends them only if its aircraft are close together. |
+| A new clock gets a robust line, which is published only after later messages vouch for it. | The messages that it was fitted to prove nothing about it. |
+| A calibrator that cannot keep up studies every third second. | Its clocks stay fresh at up to three times its capacity. |
+
+## What it cannot do
+
+- No clock is learned while fewer than four aircraft are honest, and the rest share no offset.
+- If most clocks of an area step at once, groups that disagree can share an island for about 40 s, and for over a minute if the step is only some tens of microseconds.
+- A clock that restarts while its receiver is offline is published as coasting until its first new messages are seen.
+- A feed that replays its real timestamps with a constant delay is a good clock with another offset, and is used as one.
+- Forgers are barred only once they have mistimed an aircraft that three others confirm.
+- A repeater that under a third of the hearers receive makes those look like two radios each. Two radios that report no levels are not told apart by them.
+
+## Sick receivers
+
+These are from `benchmarks/figures.py`. `sick` is two simulated worlds of 400 receivers, with liars and misplaced sites among them.
+
+| fault | cases | quarantined within 2 s | back within 60 s |
+| --- | --- | --- | --- |
+| restart | 387 | 91% | 100% |
+| clock jump, 1 µs to 3 hours | 405 | 89% | 100% |
+| gain step of 3 dB or more | 467 | 56% | 99.3% |
+
+On other seeds, at 6063c00d, 86% of restarts were quarantined within 2 s.

@@ -7,7 +7,7 @@ At d751e578, `python -m benchmarks.mixed_faults 8001 8200` gave 148 sets of byte
 ## The design
 
 Gathering copies and granting a verdict are now apart. Copies gather into a message by their estimated times, which may be wrong. That message is *unshown*, and is dropped, unless a count, a proven time or 2 s of silence shows it.
-So a wrong estimate costs a witness, and no longer a verdict. [The manual](../docs/ordering.md) has the rules.
+So a wrong estimate costs a witness, and no longer a verdict. [The manual](../docs/ordering.md) has examples.
 
 - **Two lower bounds, which never add up wrongly.** One source's count is a lower bound on the sendings, and so is the number of distinct proven times. A sending that a count showed has no proven time yet,
   so a proven time before its arrival is taken to be that one. The old register matched every source's copies to sendings, with a line of moments for each. This one needs two lines in all.
@@ -82,3 +82,33 @@ We expected the staged crowd to count turns as ingest does. It counted them acro
 | messages judged twice | 0, 0, 0 | 71, 145, 152 |
 
 The last row is [a new bug](bugs/young-zeros-judge-twice.md), which no small world had shown. The calibrator still fills its core.
+
+## What no input can tell apart
+
+In these cases two different skies give the same input, so one answer has to serve both.
+
+| either | or | the answer |
+| --- | --- | --- |
+| a first repeat that only one new hearer brings | its clock stepping on | no second verdict |
+| a replay that only new hearers bring, whose counters have no zero | feeds that are behind | no second verdict |
+| a loop's next lap, heard with no counter | a copy that is one lap late | a late verdict |
+| a repeat, heard twice at once with no counter | a second radio in that feed | a late verdict |
+| a feeder that guesses an aircraft's bytes ahead of a crowd with no counters | a prompt feeder among slow ones | one verdict, on the feeder's word |
+| a steady feed's prompt copy, with no counter | a slow one, whose earlier twin is in a stalled log | a `seq` in order of arrival |
+| a true message that leaves the crowd's track, or that only a receiver which is set aside hears | an invented one | `outvoted` |
+| a position that steps back | a slow copy from an unsteady feed | a late verdict |
+| an undated backlog of a claim that has moved along its path | one of an honest flight, heard at another time | `arrived`, and no `after_seq` |
+| a crowd with no prompt feed | a sky that is that much later | `time` is late by their least delay |
+
+One case does fall short of the promises. Bytes that first come back after more than 720 other copies are one verdict short, if only a backlog brings them, from a receiver that missed the last numbered message.
+
+## What an aircraft costs in memory
+
+| an aircraft unheard for | keeps |
+| --- | --- |
+| under 3 minutes | about 15 kB of tracks and state, and 3.3 bytes for each judged message |
+| under 10 minutes, or 30 with an incident | its slot, history and incident |
+| longer | its next `seq`, in 8 bytes. Every possible address together would take 134 MB. |
+
+History is capped for an address that no two receivers have heard, and for outvoted messages, whose
+oldest are forgotten early. A reception of repeated bytes takes up to 80 bytes more, for ten minutes.

@@ -4,7 +4,7 @@
 which needs aircraft to be heard there. That hatching is gone.
 
 **Foretell, and then check.** The model already has each receiver's chance of hearing each bearing, elevation and range, and its clock's error. From those come the chance of two hearers, of four clocks, and the
-blur of their fix without the best one. [The manual](../docs/coverage.md#measured) has the result on fresh seeds. These are on seeds 1 and 2: messages sent where covered, and of those, clean as finely as mapped.
+blur of their fix without the best one. [The manual](../docs/coverage.md#the-map) has the result on fresh seeds. These are on seeds 1 and 2: messages sent where covered, and of those, clean as finely as mapped.
 
 | chance asked for; resolution | `everyday` | `coast` | `warm-city` |
 | --- | --- | --- | --- |

@@ -59,3 +59,9 @@ A webhook's new secret was refused by its handler until the operator had install
 | **Seal the secrets to a key of the backup's own** | Kept, with HPKE. The backup holds the public half, so only a restore needs the file. |
 
 Sites are [still in a backup](bugs/secrets-spread.md).
+
+## Rotating, as of 0.6
+
+All machines admit the new keys, then all use them, and then the old are refused, one machine at a time. A second run takes over from one that is under way, which then fails.
+A machine that does not answer `credentials authority` can also be replaced, with the new key. A backup's key never changes: for a new one, back up to a new place.
+A webhook's former secrets, up to 20 of them, sign too for a day. `tokens scrape` fails if a machine has not learned of the new token in 30 s, and names that machine.

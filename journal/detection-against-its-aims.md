@@ -22,7 +22,7 @@ The middle run is of several commits between the other two, and has only some ca
 | real entering spoofs, in 30 s | 95 | 94.9 | 90.2 | 91.2, then 93.5 | **Missed** in all four, by 1.5 in the last. All 1,260 give 92.4. | One group of receivers hears too few aircraft to calibrate, which alone [costs 5 points](real-misses.md#the-misses-in-30-s). |
 | real drags, in 5 s | 60 | 71.8 | 61.1 | 66.2, then 62.8 | Met. | |
 | real incidents that open only as a spoof ends | none where clocks can tell the true side, else unconfirmed | 18 of 576 | 27 of 768 | 57 of 1,920, then 66 of 2,292 | All are unconfirmed. **Not shown** that no clocks could tell. | The benchmark does not ask that. |
-| no clocks: honest messages clean, to 50 km | 75 | 80 | | 83.1 | Met. | That is with a trained model. Thin networks with none [do far worse](../docs/fingerprint.md#limits). |
+| no clocks: honest messages clean, to 50 km | 75 | 80 | | 83.1 | Met. | That is with a trained model. Thin networks with none [do far worse](fingerprint-rules.md). |
 | false incidents | at most 1 in 1,000 hours, over 5,000 | 0 in 7,475 | | 1 in 8,512 | Met in simulation: at most 0.56, at 95% confidence. | Other benchmarks had [three more](#false-incidents). |
 | clean beyond their resolution | no more than before | 0, but 0.4% with a false altitude | | 0, but 2.4% with a false altitude | Met, against 6063c00d. | That commit has 2.4% on this seed too. A resolution is horizontal. |
 | the same, in the fingerprint's worst worlds: 50 to 56 km out; 100 km or more | 5%; 1 in 10,000 | ; 85 of 213,606 | 0.4%; 64 of 208,367 | 1.6%; 0 of 209,808 | Met in the last run. The last two together **miss**, with 1.5 in 10,000. | [Errors come an aircraft at a time](bugs/shadows-favour-far-claim.md#on-fresh-seeds). |

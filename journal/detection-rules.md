@@ -14,7 +14,7 @@ clean while its frames pair with strays of the other parity, and ends after thre
 
 | verdict | when |
 | --- | --- |
-| `clean` | Two receivers heard the message, and its track's evidence rules out `resolution_km`, which is 50 at most, without any one of them. Its `basis` is `timing` or [`fingerprint`](../docs/fingerprint.md). One from timing also has a [vertical resolution](#altitude). With an incident open, it must be [fine enough to clear it](#clearing). |
+| `clean` | Two receivers heard the message, and its track's evidence rules out `resolution_km`, which is 50 at most, without any one of them. Its `basis` is `timing` or [`fingerprint`](fingerprint-rules.md). One from timing also has a [vertical resolution](#altitude). With an incident open, it must be [fine enough to clear it](#clearing). |
 | `suspect` | Two receivers heard it, and its track was convicted in the last 30 s and has not been cleared. A jump of which either side may be false has only one such verdict. |
 | `insufficient_coverage` | Anything else, including the first second of a jump and a frame with no fix. |
 
@@ -34,9 +34,9 @@ No receiver decides alone. The second witness is another receiver, or another ki
 | A jump that no aircraft could make, across up to 150 s of silence | It stays at its height, or two of the same receivers hear it on the next beat. Its hearers are not against the old place. After 12 s of silence they must favour it, and so must a thinly heard track's new hearers. | about 3 km | 4 messages |
 | Frames with no lasting track, as when a claim hops or races | Five clocks put each 3 km from any reading of it. Or three receivers hear each, out of reach of the last few, at one height and one transponder's pace. | about 2 km | 8 messages and 4 s |
 | A dead stop from over 75 m/s | Two clocks are against the claim. Or it lasts, and no clocks confirm it. | 0.7 km | 2.5 s, or 24 s |
-| A claim in a [spot](../docs/calibration.md) that several aircraft falsely claim | It jumped there, lingers above 3,000 m, or is heard elsewhere. | | 2 messages, or 4 after a jump |
+| A claim in a [spot](sieges.md#zones) that several aircraft falsely claim | It jumped there, lingers above 3,000 m, or is heard elsewhere. | | 2 messages, or 4 after a jump |
 | Arrival times do not fit the altitude. | The altitude made an impossible step. Or it puts four ranges further apart than an echo or 600 m, and holds for 12 s without the most damning receiver. | 3 to 4 km, near a receiver | 4 s |
-| The [fingerprint](../docs/fingerprint.md): who heard, and how strongly | It holds without the most damning site. | 50 to 100 km | 4 messages after a jump, else about 8 s |
+| The [fingerprint](fingerprint-rules.md): who heard, and how strongly | It holds without the most damning site. | 50 to 100 km | 4 messages after a jump, else about 8 s |
 
 Four messages outlast a bad fix of one second, even if only one receiver heard the last of them: an earlier verdict is then revised. A misfit takes 5 s if it begins suddenly on a smooth track, as a clock's fault would,
 or if the address is shared. A receiver that a majority overrules is ignored on that track for 30 s.
@@ -49,11 +49,11 @@ in trouble, they are weighed as they come. Errors last, so six copies from one r
 
 No clock is trusted. Each is [calibrated](../docs/calibration.md) from other aircraft, and times only messages sent
 from 10 s before they last vouched for it. From 40 s after, it is good only to kilometres, and within ten minutes it is dropped.
-So an old backlog is timed only by a [second look](../docs/second-look.md). A track that arrival times disputed in the last 30 s
+So an old backlog is timed only by a [second look](second-look.md). A track that arrival times disputed in the last 30 s
 is clean only if they now rule out 3 km.
 
 Errors that ranges share are not noise. The height is fitted as one unknown, and each range is doubted by
-[what its clock does not know](../docs/calibration.md). Receivers within 30 km of each other count as one witness of those errors.
+[what its clock does not know](honest-doubts.md#what-a-doubt-allows-for-as-of-06). Receivers within 30 km of each other count as one witness of those errors.
 Ranges that differ by under 250 m convict only after a jump. So do those that differ by under 10 km and fit no other place either, since the clocks are then at fault.
 
 All the ranges together must rule out 730 m round the claim, with a margin that is smaller for a [drag-off](#drag-offs). A message whose clocks are too vague to show a gross misfit does not count against it.
@@ -127,7 +127,7 @@ An incident is cleared by 30 s of clean verdicts. Any claim off the clean track 
 
 ## Results
 
-One command measures the figures of this page, and those of the [fingerprint](../docs/fingerprint.md), [calibration](../docs/calibration.md), [tracks](../docs/tracks.md) and [second looks](../docs/second-look.md).
+One command measures the figures of this page, and those of the [fingerprint](fingerprint-rules.md), [calibration](../docs/calibration.md), [tracks](../docs/tracks.md) and [second looks](second-look.md).
 It needs a [LocaRDS recording](../docs/evaluation.md).
 
     python benchmarks/figures.py crowd_30_min.csv figures/ --jobs 8
@@ -220,7 +220,7 @@ Of all 1,920 spoofs, 54 opened an incident only as they ended, and each of those
 - An error under 680 m is not alerted, nor one that the type code declares. A larger one is, whatever its cause:
   Skywatch cannot tell spoofing from poor navigation. The error is estimated, so the last 50 m are [a matter of odds](drag-offs.md#on-real-timing).
 - Without clocks, the rule that nothing 100 km out is clean is a matter of odds, not a certainty.
-  See the [fingerprint's limits](../docs/fingerprint.md).
+  See the [fingerprint's limits](fingerprint-rules.md).
 - Without clocks, an impossible jump does not say which side was false. So the end of a spoof that was never alerted
   opens an unconfirmed incident. The alert says that either may be false, its radius covers both, and the messages after it are `insufficient_coverage`. An incident under 50 km then closes only when the
   aircraft goes unheard, since nothing is fine enough to clear it.
@@ -241,5 +241,5 @@ Of all 1,920 spoofs, 54 opened an incident only as they ended, and each of those
 - An aircraft that enters spoofed, among receivers that hear no other traffic, meets no clocks. Only the fingerprint can alert it.
 - An error of a kilometre or two that only two clocks see may not be alerted, since an [echo](#echoes) would look the same.
 - A drag-off that only one receiver can see is not alerted while two others time the aircraft, as with a town and one far receiver.
-- A sick receiver is not always quarantined within 2 s: [most clock faults](../docs/calibration.md)
+- A sick receiver is not always quarantined within 2 s: [most clock faults](clock-solver.md#sick-receivers)
   are, and a little over half of gain steps.

@@ -835,5 +835,5 @@ They alone heard four spoofs: two jumps of 30 km, one of 600 km and a freeze, mo
 | hung up before the repair | 4; 4 | 10 s |
 | the same, and their machine was killed | 4; 4 | 10 s |
 
-So it did not repeat. Most of their alerts came 6 to 8 s after the backlog's first, as a second look's do, so [its limits](../docs/second-look.md#limits) apply.
+So it did not repeat. Most of their alerts came 6 to 8 s after the backlog's first, as a second look's do, so [its limits](second-look.md#what-a-look-misses) apply.
 What they sent has the time at which a majority named them as its `server_time`, and the wait is in `lag_s`.

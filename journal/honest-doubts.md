@@ -118,8 +118,36 @@ Ten fresh coasts alerted 359 of 830 attacks in 5 s either way, with the same cle
 At e6e97c64's calibrator, seeds 3000 to 3005 had 3 false incidents in 737 hours of thin coasts, none in 806 of cheap clocks, 1 in 537 at the edges of an attack, and none in 66 of cold starts. All were unconfirmed.
 That is far too few hours to show 2 in 4,000, and the coasts were clearly over it. Two of theirs had true clocks and an echo that was published as possible. In the third, one of two hearers had slipped 3 s before.
 
-In the order of [the manual's table](../docs/calibration.md#stated-doubts), those seeds had 0.8, 1.1, 1.0, 0.8 and 1.1% of pairs beyond three sigmas, and 0.18, 0.02, 0.04, 0.02 and 0.01% with no step to blame. Its present figures are of other, fewer worlds.
+In the order of [the table below](#stated-doubts), those seeds had 0.8, 1.1, 1.0, 0.8 and 1.1% of pairs beyond three sigmas, and 0.18, 0.02, 0.04, 0.02 and 0.01% with no step to blame. That table is of other, fewer worlds.
 
 A slipped clock that only one aircraft accuses stays published until it lapses: one was 39 km out for 29 s. We left that, since a spoofed aircraft that is the only traffic accuses its hearers in just the same way.
 
 Tests: test_bearings.py, test_misleading.py and test_start.py in tests/core/learning/clocks, and tests/live/scoring/test_calibrator.py.
+
+## Stated doubts
+
+`python -m benchmarks.unkind --seed 9700 --worlds 3` simulates receivers that slip, warm up, hear echoes and are listed up to 500 m out.
+Every 5 s it compares the clocks of each aircraft's hearers with the truth, two at a time. These are the pairs that were further apart than three times their stated error, at 41cdeb00.
+
+| worlds | all pairs | those where neither clock had stepped since it was vouched for |
+| --- | --- | --- |
+| thin coasts | 1.6% | 0.24% |
+| cheap clocks | 0.6% | 0.02% |
+| the edges of an attack | 0.7% | 0.02% |
+| cold starts during a drag | 0.6% | 0.13% |
+| a calibrator with up to three times the work that it can do | 1.3% | 0.01% |
+
+One wrong clock spoils about two pairs.
+
+## What a doubt allows for, as of 0.6
+
+| error | published | allowed for, one sigma |
+| --- | --- | --- |
+| A wrong site hides in the clock's offset while the traffic is on one side. | The site's covariance, and the mean direction to its vouchers | That covariance, times the difference of this aircraft's direction from the mean |
+| All the sites are listed too low or too high, or warm air lifts the traffic. | That error, as the traffic shows it, and how steeply the clock looks at its vouchers | Twice its excess over 400 m, as far as that steepness differs between the clocks |
+| From some bearings it hears only a reflection, up to 3 µs late. | The sectors of the compass that have agreed with its line. Where hardly any receiver has an echo, that is all of them. | An echo, from any other bearing |
+| A dragged aircraft taught it when it began. | More bias | Twice what two aircraft have misfitted it by. That fades within a minute or two. |
+| Two groups of clocks are joined only by one wrong site, or round a gap in the traffic. | The tiles that it is tied to | 6 km, unless it is tied to half of the message's hearers |
+| Of only two aircraft that teach it, one leads it astray. | More bias | It grows from when a third last vouched, or other clocks placed one of the two: to 200 m while both claims fit as they stand, and else 3 km. A young clock adds its own wander since that third. |
+| Its rate wanders, or it steps, while nothing vouches for it. | When it was last vouched for | Its own wander, and at least that of a warming crystal. After 40 s it is tied to none, is used only if fewer than four fresher clocks heard the message, and is left out if no place could explain its time. |
+| Aircraft that fly close together share an offset. | The offset that their spread would hide, given how well they agree | No `clean` is finer than the part of it that this aircraft could share, and no smaller error convicts. A clock that is far worse taught than the other hearers is doubted by a part of the difference. |

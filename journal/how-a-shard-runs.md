@@ -1,6 +1,6 @@
 # How a shard runs
 
-The rules of `live/scoring` in one place, each with its reason. No user can observe them one by one, so [the manual](../docs/scoring.md) leaves them out.
+The rules of `live/scoring` in one place, each with its reason. No user can observe them one by one, so [the manual](../docs/architecture.md) leaves them out.
 
 ## When a shard ticks
 

@@ -86,9 +86,9 @@ A batch that has waited 0.4 s is written to the node's own disk (`held/2`), with
 
 | if | then | operators see |
 | --- | --- | --- |
-| most other nodes kept up, so that [shards went on](../docs/scoring.md) | Live traffic goes first. Older receptions follow as fast as the shards have time for, leaving out the slowest eighth. | `partial` |
+| most other nodes kept up, so that [shards went on](how-a-shard-runs.md) | Live traffic goes first. Older receptions follow as fast as the shards have time for, leaving out the slowest eighth. | `partial` |
 | they did not, so nothing was judged without it | The log goes through what waits in order, at ten times real time or more, and less in a large cluster. | `delayed` |
-| that lasts 15 s, or the outage was over ten minutes | Live traffic goes first all the same, and the rest gets a [second look](../docs/second-look.md). | `partial` |
+| that lasts 15 s, or the outage was over ten minutes | Live traffic goes first all the same, and the rest gets a [second look](second-look.md). | `partial` |
 
 Moving a feeder can lose frames, while keeping it only makes them late. So a node closes its ports only when:
 
@@ -180,6 +180,20 @@ sends on those that lose nothing by it. `skywatch_feeders_sent_on_total` counts 
 - A node that lags on a slow machine sends on all that lose nothing by it, and asks for none for 30 s.
 - Nodes tell one another how each proven counter stands to the cluster's clock. So a feeder that moves
   while it is behind is still dated rightly, if any node has had a prompt frame from it in the last two minutes.
+
+### Limits on connections
+
+| what | limit | beyond it |
+| --- | --- | --- |
+| naming itself | 10 s and about 4 KiB | closed |
+| connections not yet named | 4,096 on each port | the oldest is closed |
+| all connections | the limit on open files, less 256 | they wait to be accepted |
+| connections of one receiver or hub to one node | 4 | the oldest is closed |
+| one connection's rate | 320 KiB/s for each receiver on it, of which it can save up 13 s; a share of 80 MiB/s when many are busy, but never under 80 KiB/s | TCP slows that feeder alone |
+| a hub's rate | the same for the receivers that it lists, and 10 MiB/s for all others together | TCP slows that hub alone |
+| pieces from `skywatch feed` | 1,023 in a sweep | closed |
+
+A feed may send 20 unplaced frames a second of one address, and 2,000 of all, and can save up 30 s of each. The rest are dropped, with no quarantine.
 
 ### The reception log
 

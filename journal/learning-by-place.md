@@ -98,3 +98,11 @@ Both regions had their own calibrators about 20 s after the finish, and 30 sampl
 `score` wrote the same bytes for such a network on one core and on three.
 
 Tests: tests/core/learning/regions, and tests/live/scoring/test_regions.py.
+
+## Limits
+
+- Receivers that all stand within about 1,000 km of each other are one region, however many they are.
+- A site that is listed in another region, over 500 km from its true place, is set aside and not searched for. Two entries for one radio are found to be twins only if one's home has both.
+- A newcomer's passes on probation, and a volunteer's count of incidents, start again when their region moves to another calibrator.
+
+`python benchmarks/learning.py growth 50 receivers=100000` gave the costs at 100,000 receivers. At dd64c3cd each of seven regions took 0.12 to 0.25 cores.

@@ -87,3 +87,16 @@ These were used to choose: 51 `inland` and 13 `coast` all-round sources and 18 b
 | now | 15; 114 | 45; 207 | 33; 141 | 33; 140 | 78; 160 | 70; 191 |
 
 **Not tried.** Where flights regain their fix, and the step from degraded to lost.
+
+## As of 0.6
+
+These are medians from the worlds of `benchmarks/interference.py`, from seed 2000 on, whose physics the estimate does not share. No real jammer has been tried.
+
+| source | count | out by | radius | inside it |
+| --- | --- | --- | --- | --- |
+| all round, after half an hour | 15 | 22 km | 65 km | 14 |
+| the same, on a coast | 7 | 33 km | 62 km | 7 |
+| all round, within ten minutes | 73 | 38 km | 107 km | 71 |
+| the same, on a coast | 31 | 44 km | 135 km | 31 |
+| beamed, within ten minutes | 11 | 66 km | 142 km | 11 |
+| the same, on a coast | 9 | 93 km | 150 km | 9 |

@@ -77,3 +77,13 @@ traced, the shards were on time, and the gateway that had 42 streams fell 41 s b
 
 A flood's `delayed` was not a matter of priority. Each flooded address kept 260 messages open, and the engine missed the
 cache at each step of their list. It now groups a flood aircraft by aircraft.
+
+## As of 0.6
+
+Learners, archivers and calibrators run at a lower CPU priority than the nodes that a verdict waits
+for. While a machine's scorer or gateway is over 1.3 s late, some of its other work also waits:
+
+| work | waits |
+| --- | --- |
+| learning cells; checking replicas; checking and refilling the archive | for up to 20 s, then half of the time |
+| writing the archive, unless it is a minute overdue | the same |

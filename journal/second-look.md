@@ -158,10 +158,32 @@ That left one, so the benchmark counts 178, where it had counted 179. `spoofed_f
 | An aircraft is owed a look | Two of its hearers were over 2.5 s late at once, and for over 1.25 s of that it had no verdict that was `suspect`, or `clean` to 2 km. |
 | The look begins | 4 s after its last late copy, or 30 s after its first. It waits up to 10 s for other aircraft, so that one look serves a whole stall. |
 | It covers | Up to 150 s, and the 30 s before, from which it learns clocks. It reads the aircraft that are owed it, and 24 others for each of their ten best hearers. |
-| It runs | In the active learner's process, at low priority, and [gives way](architecture.md#giving-way) to late scorers. `score` takes its own. |
+| It runs | In the active learner's process, at low priority, and [gives way](right-of-way.md) to late scorers. `score` takes its own. |
 | It ends | The shard commits what was found. Until then the look stays owed, so after a failure it is taken again. |
 
 A look also leaves out a copy that no live verdict on its bytes is as recent as, since a connection that was behind from its first frame dates copies too late. `score` reaches back at most 20 million receptions.
 Looks are taken one at a time, beside one of a span that is over half an hour old. After an outage of 60 s at a third of peak, with live traffic put first, two took 30 and 43 s, and the main one began 68 s after the repair.
 
-The manual's figures were taken at f5afc9b5, on a busy machine. Stalls made `score` take 2.7 to 4 times the processor time. Under the stalls of seeds 1006 to 1008, as of 1f0bea3b, the last two rows alerted only 370 and 262.
+The figures below were taken at f5afc9b5, on a busy machine. Stalls made `score` take 2.7 to 4 times the processor time. Under the stalls of seeds 1006 to 1008, as of 1f0bea3b, the last two rows alerted only 370 and 262.
+
+## Measured
+
+`python benchmarks/second_look.py 73000 73002 receivers=100 aircraft=400` stalls a third to all of
+the feeds, for 4 to 130 s at a time. Spoofs last 25 s. Each row has 57 honest flight-hours.
+
+| options | spoofs | alerted: no stall; stalls | false incidents |
+| --- | --- | --- | --- |
+| none | 529 | 526; 525 | 1; 1 |
+| `--km 5 20 200 --flicker 1 4` | 529 | 364; 356 | 0; 0 |
+| `clocks=useless --km 5 20 200` | 530 | 414; 400 | 0; 0 |
+| `clocks=missing --km 5 20 200` | 530 | 415; 343 | 0; 0 |
+
+## What a look misses
+
+A look misses a spoof that:
+
+- only feeds with no counter show, or fewer than three receivers heard
+- leaps along its own path, as a paused counter would make an honest flight do
+- replays old frames, as a slow feed would
+- follows another in the same look, or comes while an incident is open
+- was sent over a day before it came, or has waited a day for its look.

@@ -14,7 +14,7 @@ The same worlds gave 55 false incidents in 447 hours, once they had lost fixes, 
 
 `benchmarks/detection_limits.py` works from the simulator's truth. The *floor* is the first message that two receivers
 hear once a one-second glitch has been outlasted. The *told* detector also needs the likelihood-ratio test on exact
-clocks to pass. The told detector alerted 86% of `everyday` in 5 s and 98% in 30 s, and 69 and 87% on coasts. [Detection](../docs/detection.md#against-the-limits) has ours.
+clocks to pass. The told detector alerted 86% of `everyday` in 5 s and 98% in 30 s, and 69 and 87% on coasts. [Detection](../docs/detection.md#results) has ours.
 
 | hearers | what arrival times can show | the best test |
 | --- | --- | --- |

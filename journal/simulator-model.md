@@ -232,3 +232,24 @@ and keeps every timestamp. The spoofs are thus added, and only the receptions ar
 | --- | --- |
 | well heard | The spoof has 20 messages in its first 30 s, and five receivers hear one of them. Only these are in the table. |
 | opened only as a spoof ended | The first alert came after the first honest message, and within 30 s of it. |
+
+## From Python
+
+```python
+from dataclasses import replace
+
+from skywatch.testbed.simulator.scenario import SCENARIOS
+from skywatch.testbed.simulator.simulation import Simulation
+
+simulation = Simulation(replace(SCENARIOS["mixed"], seed=7, duration_s=200))
+for until, frames, messages in simulation:  # one second at a time
+    print(until, len(frames), (messages["error_m"] > 750).sum())
+print(simulation.episodes[0])
+```
+
+`skywatch.testbed.simulator.live.feed(simulation, addresses)` yields the same seconds in real time, with the
+connection and the time at which each frame was written.
+
+`truth/` holds `messages.parquet` (every transmission, heard or not), `receivers.parquet`,
+`faults.parquet`, and `run.json` with the attacks, the `outages` of `jamming`, the `sources`, and each aircraft's true
+[`spells`](../src/skywatch/testbed/simulator/spells.py), whatever caused them.

@@ -8,7 +8,8 @@ fell from 87% to 20% (seeds 0 and 1). On a chain, the search could [move the hon
 
 ## Design
 
-[calibration.md](../docs/calibration.md#sites) has the steps. The choices behind them:
+Up to 20 neighbours, with guests that hear the same aircraft from elsewhere, form a *party*. Its places, heights and clocks are fitted together with each claim's error,
+leaving out any aircraft that the engine doubts. A fit is dropped if the aircraft share an offset, or if it contradicts over a tenth of the sites. The choices behind that:
 
 - **Small parties, not one solve.** A party has at most 32 members and 166 unknowns, so a step is dense algebra of about 2 ms, and its covariance comes free. One sparse
   solve of 60,000 sites gives no covariance cheaply. It was not built.
@@ -131,3 +132,19 @@ Now such sites are let loose in a second fit. A proof ends only if that explains
 | 40 worlds with moved antennas: seconds in use as proven and 250 m out, the three worst | 56, 102, to the end | 37, 56, 102 |
 
 Half of 40 driving antennas are barred in 51 s, as before. On seed 2001, `everyday`, `rounded` and `careless` each alert 97% of 317 episodes in 5 s and 99% in 30 s from a cold start, before and after, with no false incident.
+
+## As of 0.6
+
+This is from `benchmarks/figures.py`. `survey` has 400 sites listed to two decimals, a sixth of them 1 to 10 km out, and three quarters with a wrong height.
+No site was outside the 99% ellipse of its covariance.
+
+| after | proven | error of place: median; 95% | of height |
+| --- | --- | --- | --- |
+| 30 s | 74% | 16; 50 m | 77; 389 m |
+| 10 minutes | 96% | 15; 42 m | 75; 310 m |
+
+That is one world. Another, at 6063c00d, had 69 and 89% proven, and heights 153 and 126 m out at the median.
+
+- An antenna that is moved by under 200 m keeps its proven place, and the difference passes for noise. A moving site is used until its second refit.
+- A fresh fit that brings many proven sites twice as near to their listings undoes the survey, since it was made under a spoof.
+- Without clocks, a swapped site is not recognised within about 300 km of the right one, nor a mirrored one within 1,500 km. It is then a misplaced site like any other.

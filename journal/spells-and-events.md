@@ -115,3 +115,5 @@ These are 200 `inland` and 75 `look-alikes` worlds from seed 2000 on, at 738da74
 So the endings are mended, and the 89% has not moved. The old code shared 4 of 67 pairs in the tuning worlds, so its none of 64 was luck.
 Here two thirds of the misses had a second event: half of those merged later, and half were a neighbour's that held some of the victims. Grouping still goes by circles and corridors.
 The next thing to try is to let [the source's fit](locating-sources.md#flights) decide between one transmitter and two, before the second notice. It takes 0.2 to 0.5 s, and the notice has about 4 s to spare.
+
+In those 275 worlds, 1.3% of spoofed victims alarmed as strays. A loss that is heard only in a backlog gets its spell when that arrives, and is dated by its arrival if the feed has no counter.

@@ -44,7 +44,7 @@ Calibrators and learners send fewer, and all their waits are longer in proportio
 | the writer is stopped cleanly | It says so, and the standby takes over at once. |
 | the writer has been stuck for 3 s, but the standby can write | The standby takes over 2.5 s later. |
 | the writer's machine is slow | A standby that is caught up takes over at once. |
-| the standby [outpaces the writer](../docs/scoring.md#who-writes) | It takes over after 1 s. |
+| the standby [outpaces the writer](how-a-shard-runs.md#who-writes) | It takes over after 1 s. |
 | the preferred node has been ready for 3 s | It takes the duty back, by fencing, unless its machine is slow. Calibrators do not, as each takeover costs seconds of learning. Nor does any node with three or more data centres, where that would hold verdicts for 2 s. |
 | two nodes keep deposing each other | Their waits double, up to 16 times. |
 
@@ -150,3 +150,14 @@ four cores of the same machine.
 
 The gate reads its files and writes one (`server/files.py`). A lane is withheld by its Raft subjects (`server/withholding.py`). The keeper hurries elections with a Raft message (`server/elections.py`).
 `skywatch use-nats` tries all three. The server runs with `GOMAXPROCS=2` and `GOGC=40`, unless the environment of `up` or `serve` sets them.
+
+## Limits
+
+| what | limit |
+| --- | --- |
+| an entry of a log | 1 GiB |
+| disks that may be old or empty at once | with three replicas, one machine's or one data centre's; with five, any two |
+| replicas of one lane that may have damaged records at once | two |
+
+Besides the cases in [the manual](../docs/storage.md#restarts-and-the-gate), a disk's proof is lost at a reboot if a node that held it has died or restarted since, or an upgrade is unfinished.
+On file systems other than ext4 and XFS, or with a new `/dev/shm`, it is lost whenever `serve` is killed.

@@ -61,3 +61,15 @@ outer one asks in HTTP/1.0, gets a body with no chunks, and passes on only full 
 
 No header of ours reaches the outer one. Padding each write to 4 KB should work, but would cost every proxied stream 20 kB/s to spare
 one line of configuration, so we wrote the line in the runbook.
+
+## The thresholds, as of 0.6
+
+| field of `status` | meaning |
+| --- | --- |
+| `lag_s` | How far the slowest shard is behind the receivers, counted from what this client has been sent, plus the time that this waits in the gateway's buffers. |
+| `delayed` | A verdict may be missing 5 s after its message: `lag_s` is over 1.75 s or unknown, the stream has stalled, or `partial` holds of two machines; with data centres, of two of those. |
+| `partial` | An ingest node is out of reach or over 2 s behind, or what it held has not all been judged. It also holds while a machine that took feeders is lost, until that returns or is removed. Messages that only it heard may come late. All others are on time, so this alone does not set `delayed`. |
+| `stalled` | This gateway has had nothing new from some shard for 2 s and knows of another that is over 1 s ahead, or is in doubt. Move only then: with `delayed` alone, a move adds work and gains nothing. |
+
+The alerts' comment is `: stalled` if verdicts are `delayed`, the dispatcher is behind or not heard from, the client has waited over 0.6 s for saved alerts, or its line is over 1.75 s behind.
+The Python client turns a status that took 2 s longer than the quickest into `delayed`.

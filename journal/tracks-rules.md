@@ -15,7 +15,7 @@ These were in the manual. The radii are from before they held [errors that no fr
 
 A suspect verdict takes its true position from the same filter, at its own `time`, and so does its alert. Where the
 filter has no place, a much vaguer one, or one that must be another aircraft's, the evidence that convicted it gives
-the place: one message's arrival times, the track that it jumped from, or the [fingerprint](../docs/fingerprint.md).
+the place: one message's arrival times, the track that it jumped from, or the [fingerprint](fingerprint-rules.md).
 A place from the old track is no surer than that track was shown to be: without clocks, 50 km if it was `clean`, and otherwise up to 100.
 
 The filters are a part of the engine's state. So a standby carries every track on, and verdicts replay to the bit.

@@ -74,3 +74,14 @@ every copy, and it kept 93 of 216: readsb drops duplicates of a position before 
 | One receiver unheard for 4 s, at a start | A crowd came to two nodes at once. Each took the other for empty, and sent it the same receiver. | The same wait. |
 
 The second and third are one mistake: acting on a change before the others could have told of it.
+
+## What a hub's readsb forwards
+
+Of three receivers' 216 copies of real positions, readsb 3.14.1642 forwarded:
+
+| options, with `--net-receiver-id` | copies | frames of all kinds |
+| --- | --- | --- |
+| `beast_reduce_plus_out` | 72 | 715 |
+| the same, with `--net-beast-reduce-interval=0` | 93 | 1,008 |
+| **the same, with `--net-ingest`** | 216 | 1,086 |
+| **`beast_out` with `--debug=D`** | 216 | 4,481 |

@@ -9,7 +9,7 @@ The survivor took that to mean that shards had gone on without it, and put live 
 **Fix.** Being up to date after an outage no longer outvotes a log that is going through it.
 
 - Nodes report how long they have run and kept up. One leaves the order only if most others kept up for 5 s while its own log was stalled.
-- A shard that resumes waits for each log that gains on the clock, by [the rule on patience](../../docs/scoring.md). That replaces its list of portless nodes.
+- A shard that resumes waits for each log that gains on the clock, by [the rule on patience](../how-a-shard-runs.md). That replaces its list of portless nodes.
 
 In both of two reruns all six spoofs were alerted, and 0 of 8,264 messages were late.
 

@@ -31,7 +31,7 @@ The benchmark's own grading does not show the gain, since it counts an alert aft
 Those tests of late messages have since been deleted. A look judges the span again once its backlogs are all in, however far apart they came.
 With nearly all feeds stalled it alerts 527 of 530 spoofs, as many as with no stall.
 
-**What is left.** With no counters it alerted 262 of 529, against 412 with no stall; [the manual](../../docs/second-look.md#measured) has today's figures. Small jumps are most of that: with `--km 200` on seed 73000 it was 91, against 101.
+**What is left.** With no counters it alerted 262 of 529, against 412 with no stall; [the second look's entry](../second-look.md#measured) has later figures. Small jumps are most of that: with `--km 200` on seed 73000 it was 91, against 101.
  An undated backlog that leaps 20 km is also what a feed gives that lost 80 s
 of an honest flight. Such messages are `insufficient_coverage`.
 
