@@ -44,10 +44,11 @@ def passing_by(east_km, north_km, heading=0.0):
 
 
 class Stage:
-    def __init__(self):
-        ring = [(math.cos(k * 0.8), math.sin(k * 0.8), 60 + 12 * k) for k in EVERYONE]
+    def __init__(self, receivers=8):
+        everyone = range(receivers)
+        ring = [(math.cos(k * 0.8), math.sin(k * 0.8), 60 + 12 * k) for k in everyone]
         lat, lon = zip(*(near(x * km, y * km) for x, y, km in ring), strict=True)
-        self.model = Model.blank(make_sites([f"r{k}" for k in EVERYONE], lat, lon, 100.0))
+        self.model = Model.blank(make_sites([f"r{k}" for k in everyone], lat, lon, 100.0))
         self.model.radios["delay_spread_s"] = 0.02
         self.model.radios[["zero", "zero_ends"]] = T0 - 1000, T0 + 100_000
         self.trust_clocks()

@@ -40,6 +40,26 @@ def test_a_span_that_other_hearers_checked_finely_is_owed_none():
     assert not len(owed(hold(Stage().fly(0, 100, by=range(2, 8)), 40, 60, 70, by=range(2))))
 
 
+def crowd_without_clocks():
+    """Sixteen receivers, on which no verdict is fine."""
+    stage = Stage(16)
+    stage.model.clocks["island"] = 0
+    return stage
+
+
+@pytest.mark.parametrize(("stalled", "is_owed"), [(4, False), (5, True), (16, True)])
+def test_a_span_that_a_crowd_heard_promptly_is_owed_none(stalled, is_owed):
+    stage = crowd_without_clocks().fly(0, 40, by=range(16)).fly(60, 100, by=range(16))
+    hold(stage.fly(40, 60, by=range(stalled, 16)), 40, 60, 70, by=range(stalled))
+    assert owed(stage) == pytest.approx([40, 60] * is_owed, abs=1)
+
+
+@pytest.mark.parametrize(("from_s", "is_owed"), [(0, False), (-10, True)])
+def test_undated_copies_are_owed_one_only_if_some_are_from_before_the_crowds(from_s, is_owed):
+    stage = crowd_without_clocks().fly(0, 30, by=range(3, 16))
+    assert bool(len(owed(hold(stage, from_s, 8, 8, clocked=False)))) == is_owed
+
+
 @pytest.mark.parametrize(("again", "is_owed"), [([0, 1], False), ([2, 3], True)])
 def test_a_second_connections_late_copies_of_what_was_judged_are_owed_none(again, is_owed):
     stage = Stage().fly(0, 60, by=range(4))

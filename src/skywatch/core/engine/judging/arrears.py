@@ -3,10 +3,11 @@
 | a span | when |
 | --- | --- |
 | gathers | copies of it come too late to be evidence, from two or more hearers |
-| is owed | they have stopped coming, and its verdicts did not check the aircraft finely anyway |
+| is owed | they have stopped coming, and the aircraft had neither fine verdicts nor a crowd |
 | is done with | looks have covered it, or it has waited for a day |
 
-One stalled feed is no worse than one missing receiver, so it costs no look.
+One stalled feed is no worse than one missing receiver, so it costs no look. Nor do many, while a
+*crowd* of others was prompt: if those gave no fine verdict, more copies would give none either.
 """
 
 import math
@@ -14,12 +15,13 @@ from typing import Final
 
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.rows import Rows
+from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.judging.context import Work
 from skywatch.core.engine.judging.jumps import GLITCH_S
-from skywatch.core.engine.judging.records import Aircraft, Sky
+from skywatch.core.engine.judging.records import Aircraft, Arrears, Sky
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import Entry
-from skywatch.core.engine.sequencing.records import NONE
+from skywatch.core.engine.sequencing.records import NONE, Message
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY
 
@@ -32,6 +34,8 @@ _GATHERS_S: Final = 30.0  # at most, since a choked feed never stops being late
 _AWAITS_OTHERS_S: Final = 10.0  # at most, so that one look serves all the aircraft of a stall
 _UNDATED_AGE_S: Final = 120.0  # as far back as a copy that nothing dates is looked for
 _FINE_KM: Final = 2.0
+_CROWD: Final = 12  # prompt witnesses with counters
+_FIRST_SEQS: Final = 3  # the messages of one `GLITCH_S`
 
 
 @kernel
@@ -55,6 +59,21 @@ def note(fleet: Rows[Aircraft], receptions: Array, slots: Array, now: float) -> 
         if until > arrears.returned:
             arrears.returned, arrears.receiver = until, copy.receiver
     return grown
+
+
+@inner
+def note_crowd(arrears: Arrears, message: Message, copies: Rows[Copy]) -> None:
+    """Take in a message as it settles."""
+    time, prompt = message.claim.time, 0
+    if message.count < _CROWD or message.arrived > time + LIVE_S:
+        return
+    for copy in copies[message.copies : message.copies + message.count]:
+        prompt += copy.flags & (CLOCKED | BACKLOG | HEARSAY) == CLOCKED
+        if prompt == _CROWD:
+            if time > arrears.crowded_until + GLITCH_S and message.seq > _FIRST_SEQS:
+                arrears.crowded_since = time
+            arrears.crowded_until = max(arrears.crowded_until, time)
+            return
 
 
 @kernel
@@ -81,11 +100,14 @@ def advance(sky: Sky, now: float, work: Work) -> tuple[float, float]:
 
 @inner
 def _owe_unchecked(sky: Sky, aircraft: Aircraft, now: float, work: Work) -> None:
-    """Of the gathered span, from the first gap between fine verdicts that could hide a spoof."""
+    """Of the gathered span, from the first gap between checked messages that could hide a spoof."""
     arrears, since = aircraft.arrears, max(aircraft.arrears.since, now - OLDEST_S)
+    if not (arrears.crowded_since or aircraft.late_verdicts):  # no copy is from before its crowd
+        since = max(since, arrears.crowded_until)
     first = chains.read_numbered(sky.pages, aircraft, since, work.cursor, work.entries)
     for entry in work.entries[first:]:
-        if since < entry.time < arrears.until and _is_fine(entry):
+        crowded = arrears.crowded_since <= entry.time <= arrears.crowded_until
+        if since < entry.time < arrears.until and (crowded or _is_fine(entry)):
             _owe(aircraft, since, entry.time, now)
             since = entry.time
     _owe(aircraft, since, arrears.until, now)

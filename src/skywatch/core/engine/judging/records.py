@@ -138,6 +138,8 @@ class Arrears(Row):
     owed_at: Float64  # the engine's time when a span became owed; 0 if none is
     owed_since: Float64
     owed_until: Float64
+    crowded_since: Float64  # its latest run of messages that a crowd heard; 0 if from its first
+    crowded_until: Float64
 
 
 class Sighted(Row):
