@@ -10,7 +10,14 @@ from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.core.model.clocks import CLOCK, unknown_clocks
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RADIO
-from skywatch.history.models.parts import read_calibration, read_cells
+from skywatch.core.model.sites import make_sites
+from skywatch.history.models.parts import (
+    Models,
+    calibration_arrays,
+    cell_arrays,
+    read_calibration,
+    read_cells,
+)
 from skywatch.history.models.versions import NO_VERSION, Versions, decode_version, next_version
 from skywatch.migrations.clocks import as_written
 from tests.cluster.released.samples import unpack
@@ -113,3 +120,17 @@ def test_the_last_release_s_model_logs_and_saved_model_are_read(tmp_path):
     assert saved.radios.dtype == radios.dtype == RADIO
     assert np.nanmedian(np.abs(saved.radios["gain_db"] - radios["gain_db"])) < 3
     assert cells.outcomes.any() and saved.cells.outcomes.any()
+
+
+async def test_only_a_learner_reads_the_experience_and_a_model_has_one_name_either_way():
+    store, model = World(0).store(), Model.blank(make_sites(["a", "b"], [1, 2], [3, 4], 0.0))
+    model.cells.experience[1] = 7
+    logged = {CELLS: cell_arrays(model.sites, model.cells), CALIBRATION: calibration_arrays(model)}
+    for name, arrays in logged.items():
+        writer = await (await store.log(name)).take_over()
+        await writer.append(next_version(NO_VERSION, arrays, 5, 0.0, cells=1)[1])
+    judged, learned = await Models(store).at(1), await Models(store, learns=True).at(1)
+    assert np.array_equal(learned.cells.experience, model.cells.experience)
+    assert not len(judged.cells.experience)
+    assert judged.version == learned.version == model.version
+    assert len(judged.for_sites(make_sites(["b"], [2], [4], 0.0)).cells.coverage) == 1

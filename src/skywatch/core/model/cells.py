@@ -73,6 +73,10 @@ EXPERIENCE = np.dtype(
 """The sums that one receiver's coverage is estimated from."""
 
 
+NO_EXPERIENCE: Final = np.zeros((0, EXPERIENCE.itemsize // 4), np.int8)
+"""It is half of a model's bytes and bears on no verdict, so only a learner reads it."""
+
+
 class Cells(NamedTuple):
     coverage: Array  # COVERAGE for each receiver
     log_odds: Array  # of each outcome, by plateau, sight and share
@@ -97,10 +101,12 @@ def remap(cells: Cells, old_rows: Array) -> Cells:
     """The cells of another receiver list, given each one's row in the old list, or -1."""
     blank = blank_cells(1)
     stretch = np.vstack([stretches(cells), stretches(blank)])
+    experience = np.vstack([cells.experience, blank.experience])
+    has_experience = len(cells.experience) == len(cells.coverage)
     return cells._replace(
         stretch=stretch[old_rows] if len(cells.stretch) else NO_SHADES,
         coverage=join([cells.coverage, blank.coverage]).take(old_rows),
-        experience=np.vstack([cells.experience, blank.experience])[old_rows],
+        experience=experience[old_rows] if has_experience else NO_EXPERIENCE,
     )
 
 

@@ -67,8 +67,11 @@ class Model:
 
     @cached_property
     def version(self) -> str:
+        """Of all that bears on a verdict."""
         for name in PARTS.keys() - self._digests.keys():
-            self._digests[name] = digest(getattr(self, name))
+            part = getattr(self, name)
+            part = part._replace(experience=cells.NO_EXPERIENCE) if name == "cells" else part
+            self._digests[name] = digest(part)
         return f"e{ENGINE_VERSION}-{digest([self._digests[name] for name in PARTS]).hex()[:16]}"
 
     @cached_property

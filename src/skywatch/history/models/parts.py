@@ -16,7 +16,7 @@ import numpy as np
 from skywatch.base import edition
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
-from skywatch.core.model.cells import FIRST_LASTING, NO_SHADES, Cells, blank_cells
+from skywatch.core.model.cells import FIRST_LASTING, NO_EXPERIENCE, NO_SHADES, Cells, blank_cells
 from skywatch.core.model.clocks import no_guests
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RADIO, as_stored
@@ -26,6 +26,8 @@ from skywatch.history.models.source import Source
 from skywatch.history.models.versions import Version, Versions
 from skywatch.migrations.clocks import as_written, upgraded
 
+FOR_LEARNERS: Final = ("experience",)
+"""The arrays of the cells log that nothing else needs."""
 _DUE_POLL_S: Final = 0.1
 
 
@@ -39,10 +41,10 @@ class Saved(NamedTuple):
 class Models:
     current: Saved  # once `at` has returned
 
-    def __init__(self, source: Source, *, judges: bool = True) -> None:
+    def __init__(self, source: Source, *, judges: bool = True, learns: bool = False) -> None:
         self._judges = judges
         self._calibrations = Versions(source, CALIBRATION)
-        self._cells = Versions(source, CELLS)
+        self._cells = Versions(source, CELLS, () if learns else FOR_LEARNERS)
         self._last: Saved | None = None
 
     @asynccontextmanager
@@ -99,6 +101,7 @@ def cell_arrays(sites: Sites, cells: Cells) -> dict[str, Array]:
 
 def read_cells(version: Version) -> tuple[Sites, Cells]:
     arrays = {"lasting": FIRST_LASTING, "stretch": NO_SHADES, **version.arrays}
+    arrays.setdefault("experience", NO_EXPERIENCE)
     sites = Sites(arrays.pop("ids").tolist(), arrays.pop("places"))
     if _layout(arrays) != _layout(blank_cells(1)._asdict()):
         return sites, blank_cells(len(sites.ids))

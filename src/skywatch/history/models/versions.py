@@ -5,7 +5,7 @@ plane, which compresses well.
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 from contextlib import aclosing, asynccontextmanager
 from typing import Final, NamedTuple
 
@@ -54,10 +54,13 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Versions:
-    """Reads any version of one log. It is quickest when asked for the one after the last."""
+    """Reads any version of one log. It is quickest when asked for the one after the last.
 
-    def __init__(self, source: Source, name: str) -> None:
-        self._source, self._name = source, name
+    The arrays that are named in `without` are left out.
+    """
+
+    def __init__(self, source: Source, name: str, without: Collection[str] = ()) -> None:
+        self._source, self._name, self._without = source, name, without
         self._last = NO_VERSION
         self._ahead: AsyncIterator[Entry] | None = None
 
@@ -76,8 +79,7 @@ class Versions:
         while self._ahead and version.number < number <= version.number + _MOST_AHEAD:
             if not (entry := await anext(self._ahead, None)):
                 break  # it has met a trim
-            version = await asyncio.to_thread(decode_version, version, entry.number, entry.data)
-            self._last = version
+            self._last = version = await self._after(version, entry)
         if number in (0, version.number):
             return version if number else NO_VERSION
         self._ahead, log = None, await self._source.log(self._name)
@@ -86,7 +88,7 @@ class Versions:
             if not whole <= version.number < number:
                 version = NO_VERSION._replace(number=whole - 1)
         async for entry in log.read(version.number + 1, number):
-            version = await asyncio.to_thread(decode_version, version, entry.number, entry.data)
+            version = await self._after(version, entry)
         self._last = version
         return version
 
@@ -94,9 +96,13 @@ class Versions:
         version = await self.at(first)
         yield version
         async for entry in (await self._source.log(self._name)).follow(first + 1):
-            version = await asyncio.to_thread(decode_version, version, entry.number, entry.data)
-            self._last = version
+            self._last = version = await self._after(version, entry)
             yield version
+
+    async def _after(self, last: Version, entry: Entry) -> Version:
+        return await asyncio.to_thread(
+            decode_version, last, entry.number, entry.data, self._without
+        )
 
 
 def is_whole_next(last: Version, whole_every: int) -> bool:
@@ -127,12 +133,15 @@ def decode_stamp(payload: bytes) -> Stamp:
     return _stored(payload).stamp
 
 
-def decode_version(last: Version, number: int, payload: bytes) -> Version:
+def decode_version(
+    last: Version, number: int, payload: bytes, without: Collection[str] = ()
+) -> Version:
     """`last` must be the version before, unless this entry is whole."""
     stored = _stored(payload)
     arrays = {} if stored.stamp.whole == number else dict(last.arrays)
     for name, patch in stored.patches.items():
-        arrays[name] = _apply(patch, arrays.get(name))
+        if name not in without:
+            arrays[name] = _apply(patch, arrays.get(name))
     return Version(number, stored.stamp, arrays)
 
 
@@ -173,7 +182,8 @@ def _expanded(data: bytes | memoryview) -> Array:
 
 
 def _apply(patch: _Patch, before: Array | None) -> Array:
-    array: Array = np.zeros((patch.rows, *patch.like.shape[1:]), patch.like.dtype)
+    shape = patch.rows, *patch.like.shape[1:]
+    array: Array = (np.empty if patch.relative else np.zeros)(shape, patch.like.dtype)
     rows = _bytes(array)
     if patch.relative:
         assert before is not None

@@ -11,5 +11,6 @@ async def model_at(history: History, extent: Extent, time: float) -> Model | Non
     for name, last in extent.shards.items():
         log = await history.log(name)
         if (number := await log.first_issued(time)) <= last:
-            return await Models(history).at((await log.progress_at(number)).calibration)
+            calibration = (await log.progress_at(number)).calibration
+            return await Models(history, learns=True).at(calibration)
     return None

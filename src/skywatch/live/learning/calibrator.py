@@ -29,7 +29,13 @@ from skywatch.core.learning.teacher import CALIBRATE_EVERY_S, Calibrator, on_pro
 from skywatch.core.model.model import Model
 from skywatch.core.model.radios import RadioState, describe_set_aside
 from skywatch.core.model.sites import make_sites
-from skywatch.history.models.parts import Models, Saved, calibration_arrays, read_cells
+from skywatch.history.models.parts import (
+    FOR_LEARNERS,
+    Models,
+    Saved,
+    calibration_arrays,
+    read_cells,
+)
 from skywatch.history.models.versions import Version, Versions, next_version
 from skywatch.live.learning import learner, surveyor
 from skywatch.live.learning.contributions import Contributions, Part, Tray
@@ -262,7 +268,7 @@ class _Tenure:
         while True:
             with suppress(Trimmed):
                 newest = max(await log.last_hint(), self._models.current.cells)
-                async for version in Versions(self._node.store, CELLS).follow(newest):
+                async for version in Versions(self._node.store, CELLS, FOR_LEARNERS).follow(newest):
                     if version.number > self._models.current.cells:
                         self._offered = version
                         self._tray.call_for_version(CALIBRATE_EVERY_S + _PATIENCE_S)

@@ -101,7 +101,7 @@ class _Office:
     """All of the node that outlasts a spell of duty."""
 
     def __init__(self, node: Node) -> None:
-        self._node, self._models = node, Models(node.store, judges=False)
+        self._node, self._models = node, Models(node.store, judges=False, learns=True)
         self.pool = Pool(node, self._division)
         self.contributions = Contributions(self.pool)
 
@@ -112,7 +112,7 @@ class _Office:
         return [self.pool.epoch] if self.pool.epoch else []
 
     async def learn(self, _spell: int) -> None:
-        self._models = Models(self._node.store, judges=False)
+        self._models = Models(self._node.store, judges=False, learns=True)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(follow(self._node, self._models))
             await keep_running(self.pool.posts, self._attend)
