@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
+from skywatch.core.intake.records import UPTIME
 from skywatch.core.model.sites import make_sites
-from skywatch.core.second_look import company
-from skywatch.core.second_look.company import HEARERS, TAUGHT, TEACHERS, Company
+from skywatch.core.second_look import company, listened
+from skywatch.core.second_look.company import HEARERS, TAUGHT, TEACHERS, Company, Hearings
+from skywatch.core.second_look.listened import Listened, told_between
 from tests.core.engine.stage import HEAD, Stage, cruise
 from tests.core.engine.test_late import ASIDE, hold
 
@@ -13,7 +15,11 @@ from tests.core.engine.test_late import ASIDE, hold
 def company_of(hearers, lats):
     """`hearers` has each aircraft's receivers, once for each sample."""
     pairs = [receiver << 24 | aircraft for aircraft in hearers for receiver in hearers[aircraft]]
-    return Company([np.array(pairs)], make_sites([*map(str, lats)], lats, 8.0, 0.0))
+    hearings = Hearings()
+    for half in np.array_split(pairs, 2):
+        hearings.add(half)
+        hearings.counted()
+    return Company(hearings, make_sites([*map(str, lats)], lats, 8.0, 0.0))
 
 
 @pytest.mark.parametrize("most", [company.MOST_RECEPTIONS, 1], ids=["one party", "eight"])
@@ -58,3 +64,16 @@ def test_parties_are_of_neighbours_and_leave_no_aircraft_out(monkeypatch):
     parties = heard.parties([1, 2, 3, 4, 5])
     assert sorted(sorted(party.wanted - {5}) for party in parties) == [[1, 3], [2, 4]]
     assert sum(5 in party.wanted & party.everyone for party in parties) == 1
+
+
+@pytest.mark.parametrize("most", [2, 1000])
+def test_uptimes_are_kept_as_unbroken_spans_and_told_no_sooner_than_they_pass(most, monkeypatch):
+    monkeypatch.setattr(listened, "_MOST_UNJOINED", most)
+    pieces = [(t - 16, t, 0) for t in range(90, 140)] + [(95, 105, 1), (111, 120, 1), (110, 112, 1)]
+    listening = Listened(100, 130)
+    for part in np.array_split(np.random.default_rng(0).permutation(np.array(pieces, UPTIME)), 9):
+        listening.add(part)
+    spans = listening.spans()
+    assert spans.tolist() == [(100, 130, 0), (100, 105, 1), (110, 120, 1)]
+    assert told_between(spans, 107, 108).tolist() == [(100, 108, 0)]
+    assert told_between(spans, 119.5, 121).tolist() == [(100, 121, 0), (110, 120, 1)]

@@ -17,12 +17,13 @@ from msgspec.structs import replace
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
+from skywatch.base.records import join
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.judging.incidents import UNHEARD_S
 from skywatch.core.engine.outcome import IncidentChange, Outcome
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.records import Batch, empty_batch
-from skywatch.core.model.clocks import survey_of, surveyed_clocks
+from skywatch.core.model.clocks import no_guests, survey_of, surveyed_clocks
 from skywatch.core.model.model import Model
 from skywatch.core.model.zones import no_zones
 from skywatch.core.physics import FASTEST_M_S
@@ -82,7 +83,7 @@ def timeless(model: Model) -> Model:
     radios = model.radios.copy()
     radios["steady_since"] = radios["behind_s"] = 0.0
     clocks = surveyed_clocks(survey_of(model.clocks))
-    return model.with_parts(clocks=clocks, radios=radios, zones=no_zones())
+    return model.with_parts(clocks=clocks, radios=radios, zones=no_zones(), guests=no_guests())
 
 
 def hear(case: Case, ordered: Batch, start: Model) -> list[Episode]:
@@ -109,11 +110,12 @@ def verdicts_of(case: Case, ordered: Batch, start: Model) -> pa.Table:
 
 def _outcomes(case: Case, ordered: Batch, start: Model, engine: Engine) -> Iterator[Outcome]:
     model, lessons = start, iter(case.lessons)
+    clocks, radios = join([start.clocks]), join([start.radios])  # each lesson has the same rows
     copies = ordered.receptions
     ordered = ordered._replace(receptions=copies.compress(~np.isin(copies["id"], case.left_out)))
     for now, batch in ticks(ordered, case.since, case.since + len(case.lessons)):
         yield engine.tick(batch, model, now, now)[0]
         if now.is_integer():
-            lesson, clocks, radios = next(lessons), start.clocks.copy(), start.radios.copy()
+            lesson = next(lessons)
             clocks[case.hearers], radios[case.hearers] = lesson.clocks, lesson.radios
             model = model.with_parts(clocks=clocks, radios=radios, zones=lesson.zones)

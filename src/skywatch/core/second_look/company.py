@@ -26,6 +26,7 @@ MOST_RECEPTIONS: Final = 5_000_000
 """In one party, unless a single aircraft needs more. It bounds a look's memory."""
 
 _SAMPLED_EVERY: Final = 13  # receptions
+_MOST_UNCOUNTED: Final = 4_000_000  # samples
 _OFTEN: Final = 3  # samples
 _MIXER: Final = 0x9E3779B1
 
@@ -45,11 +46,34 @@ def sample(batch: Batch, since: int, until: int) -> Array:
     return pairs
 
 
+class Hearings:
+    """Counts each `sample` as they come, so that a longer look needs no more memory."""
+
+    def __init__(self) -> None:
+        self._pairs, self._counts = np.zeros((2, 0), np.int64)
+        self._fresh: list[Array] = []
+        self._uncounted = 0
+
+    def add(self, pairs: Array) -> None:
+        self._fresh.append(pairs)
+        self._uncounted += len(pairs)
+        if self._uncounted > _MOST_UNCOUNTED:
+            self.counted()
+
+    def counted(self) -> tuple[Array, Array]:
+        """Returns the pairs in order, and how often each came."""
+        fresh, counts = np.unique(join(self._fresh, np.int64), return_counts=True)
+        self._pairs, rows = np.unique(np.append(self._pairs, fresh), return_inverse=True)
+        self._counts = np.bincount(rows, np.append(self._counts, counts)).astype(np.int64)
+        self._fresh, self._uncounted = [], 0
+        return self._pairs, self._counts
+
+
 class Company:
     """Who heard which aircraft in a span."""
 
-    def __init__(self, samples: list[Array], sites: Sites) -> None:
-        pairs, counts = np.unique(join(samples, np.int64), return_counts=True)
+    def __init__(self, hearings: Hearings, sites: Sites) -> None:
+        pairs, counts = hearings.counted()
         receivers, aircraft = pairs >> 24, pairs & 0xFFFFFF
         self._heard, rows = np.unique(aircraft, return_inverse=True)
         self._whole_sizes = _SAMPLED_EVERY * np.bincount(rows, counts)

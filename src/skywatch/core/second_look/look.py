@@ -20,7 +20,7 @@ from skywatch.base.jit import Array
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import IncidentChange
 from skywatch.core.engine.sequencing.records import SETTLE_S
-from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
+from skywatch.core.intake.records import RECEPTION, Batch
 from skywatch.core.learning.teacher import Calibrator
 from skywatch.core.model.model import Model
 from skywatch.core.second_look.case import (
@@ -32,8 +32,9 @@ from skywatch.core.second_look.case import (
     timeless,
     verdicts_of,
 )
-from skywatch.core.second_look.company import Company, Party, sample
+from skywatch.core.second_look.company import Company, Hearings, Party, sample
 from skywatch.core.second_look.district import District
+from skywatch.core.second_look.listened import Listened
 from skywatch.core.second_look.misdating import misdated
 from skywatch.core.second_look.planning import LEAD_S, Look
 from skywatch.core.second_look.reordering import in_order_of_sending, redated, ticks, within
@@ -60,17 +61,17 @@ async def take(
     look: Look, recorded: Recorded, model: Model
 ) -> AsyncIterator[tuple[IncidentChange, Case]]:
     """The spoofs that the look finds and no verdict has told of, each with its case."""
-    span, start = (look.since, look.until), timeless(model)
-    samples, uptimes = [], []
+    start, hearings, listening = timeless(model), Hearings(), Listened(look.since, look.until)
     async for batch in recorded.batches(None):
-        samples.append(sample(batch, *span))
-        uptimes.append(within(empty_batch()._replace(uptimes=batch.uptimes), *span))
-    listened = (await recorded.work(partial(in_order_of_sending, uptimes, look.since))).uptimes
-    company = await recorded.work(partial(Company, samples, model.sites))
-    del samples, uptimes
+        hearings.add(sample(batch, look.since, look.until))
+        listening.add(batch.uptimes)
+    listened = await recorded.work(listening.spans)
+    company = await recorded.work(partial(Company, hearings, model.sites))
+    del hearings, listening
     parties = await recorded.work(partial(company.parties, look.aircraft))
     async for party, packed in _inputs(parties, company.spare, look, recorded, start):
         study = await recorded.work(partial(_Study, look, packed, listened, company.spare, start))
+        packed.clear()
         while await recorded.work(study.go_on):
             pass
         if suspects := party.wanted.intersection(study.suspects):
@@ -78,6 +79,7 @@ async def take(
             for aircraft in sorted(suspects):
                 if found := await recorded.work(partial(study.accuse, aircraft, issued)):
                     yield found
+        del study  # before the next is read
 
 
 async def _inputs(
@@ -106,9 +108,10 @@ class _Study:
         self, look: Look, packed: list[bytes], uptimes: Array, spare: Array, start: Model
     ) -> None:
         self._look, self._start = look, start
-        parts = (np.frombuffer(zstandard.decompress(each), RECEPTION) for each in packed)
-        ordered = in_order_of_sending((Batch(each, uptimes[:0]) for each in parts), look.since)
-        self._input = ordered._replace(uptimes=uptimes)
+        ordered = in_order_of_sending(
+            [np.frombuffer(zstandard.decompress(each), RECEPTION) for each in packed]
+        )
+        self._input = Batch(ordered, uptimes)
         self._ticks = ticks(self._input, look.since, look.until + math.ceil(SETTLE_S))
         self._hearers = np.setdiff1d(np.flatnonzero(self._copies_by_receiver(self._input)), spare)
         self._district = District(start, self._hearers)

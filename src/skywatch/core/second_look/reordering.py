@@ -1,6 +1,6 @@
 """Makes recorded input look as it would have with no feed or ingest node held up."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 from typing import Final
 
 import numpy as np
@@ -9,8 +9,9 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.sequencing.redating import redate_all
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, Batch, joined
+from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, RECEPTION, Batch
 from skywatch.core.model.model import Model
+from skywatch.core.second_look.listened import told_between
 
 TICKS_PER_S: Final = 2
 _JUST_AFTER_S: Final = 1e-3
@@ -24,29 +25,29 @@ def redated(batch: Batch, model: Model) -> Batch:
 
 
 def within(batch: Batch, since: int, until: int) -> Batch:
-    """The copies to judge that may have been sent in this span, and the uptimes that end in it."""
-    receptions, uptimes = batch.receptions, batch.uptimes
+    """With only the copies to judge that may have been sent in this span."""
+    receptions = batch.receptions
     heard = receptions["server_time"] - receptions["lag_s"]
     sent = (heard > since) & ((heard <= until) | _are_undated(receptions))
-    told = (uptimes["through"] > since) & (uptimes["through"] <= until)
     judged = receptions["flags"] & EXCESS == 0
-    return Batch(receptions.compress(sent & judged), uptimes.compress(told))
+    return Batch(receptions.compress(sent & judged), batch.uptimes)
 
 
 def extent(batch: Batch, model: Model) -> tuple[float, float]:
     """The batch has nothing `within` a span that lies outside these times, redated or not."""
-    receptions = join([batch.receptions, redated(batch, model).receptions])
-    times = np.append(receptions["server_time"] - receptions["lag_s"], batch.uptimes["through"])
-    earliest = -np.inf if _are_undated(receptions).any() else times.min(initial=np.inf)
-    return earliest, times.max(initial=-np.inf)
+    both = batch.receptions, redated(batch, model).receptions
+    heard = (each["server_time"] - each["lag_s"] for each in both)
+    times = np.concatenate([*heard, batch.uptimes["through"]])
+    is_undated = any(_are_undated(each).any() for each in both)
+    return -np.inf if is_undated else times.min(initial=np.inf), times.max(initial=-np.inf)
 
 
-def in_order_of_sending(batches: Iterable[Batch], since: int) -> Batch:
-    """The input `within` a span, sorted by when it would have come.
+def in_order_of_sending(parts: Sequence[Array]) -> Array:
+    """The copies `within` a span, sorted by when they would have come.
 
     An aircraft's rows are the same whichever others are given, so that it replays alone.
     """
-    receptions, uptimes, *_ = joined(batches)
+    receptions = join(parts, RECEPTION)
     receptions["flags"][_heads_of_bursts(receptions)] |= BACKLOG
     undated = _are_undated(receptions)
     receptions["server_time"] -= receptions["lag_s"]
@@ -56,19 +57,19 @@ def in_order_of_sending(batches: Iterable[Batch], since: int) -> Batch:
         receptions["server_time"][undated] = _times_of_messages(receptions, undated) + _JUST_AFTER_S
     times = receptions["server_time"]
     order = np.lexsort((receptions["id"], times))[: np.isfinite(times).sum()]
-    uptimes["since"] = np.maximum(uptimes["since"], since)
-    uptimes = uptimes.take(np.lexsort((uptimes["since"], uptimes["through"])))
-    return Batch(receptions.take(order), uptimes)
+    return receptions.take(order)
 
 
 def ticks(ordered: Batch, since: int, until: int) -> Iterator[tuple[float, Batch]]:
-    """Each tick's time and input. The last of every `TICKS_PER_S` ends a second."""
+    """Each tick's time and input. The last of every `TICKS_PER_S` ends a second.
+
+    The batch has copies `in_order_of_sending`, and the spans of `Listened`.
+    """
     times = since + np.arange((until - since) * TICKS_PER_S + 1) / TICKS_PER_S
     heard = ordered.receptions["server_time"].searchsorted(times, "right")
-    told = ordered.uptimes["through"].searchsorted(times, "right")
     for tick, now in enumerate(times[1:].tolist()):
         receptions = ordered.receptions[heard[tick] : heard[tick + 1]]
-        yield now, Batch(receptions, ordered.uptimes[told[tick] : told[tick + 1]])
+        yield now, Batch(receptions, told_between(ordered.uptimes, times[tick], now))
 
 
 def _are_undated(receptions: Array) -> Array:

@@ -6,8 +6,10 @@ import numpy as np
 
 from skywatch.cluster.logs import Shard, reception_log
 from skywatch.core.engine.sharding import shard_of
+from skywatch.core.intake.records import Batch
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.core.second_look.case import decode_case, hear, timeless
+from skywatch.core.second_look.listened import Listened
 from skywatch.core.second_look.reordering import in_order_of_sending, redated, within
 from skywatch.formats.alerts import Alert
 from skywatch.formats.tick import Finding
@@ -43,11 +45,13 @@ async def findings_naming(
 async def is_found_again(history: History, finding: Finding) -> bool:
     """Whether the stored receptions and model give the same alert, in every field."""
     case, aircraft = decode_case(finding.case), frozenset([int(finding.alert.aircraft, 16)])
-    start, batches = timeless(await Models(history).at(finding.calibration)), []
+    start, copies = timeless(await Models(history).at(finding.calibration)), []
+    listened = Listened(case.since, case.until)
     for ingest, (first, last) in finding.entries.items():
         log = await history.log(reception_log(ingest))
         async for batch in log.batches(first, last, aircraft):
-            batches.append(within(redated(batch, start), case.since, case.until))
-    episodes = hear(case, in_order_of_sending(batches, case.since), start)
+            copies.append(within(redated(batch, start), case.since, case.until).receptions)
+            listened.add(batch.uptimes)
+    episodes = hear(case, Batch(in_order_of_sending(copies), listened.spans()), start)
     alert = finding.alert
     return any(episode.alert(alert.verdict_id, alert.time) == alert for episode in episodes)

@@ -5,7 +5,7 @@ committed the look's last report. So after any failure, a look is simply taken a
 """
 
 import asyncio
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from typing import Final, TypeVar
@@ -98,11 +98,12 @@ class _Round:
     def __init__(self, node: Node, desks: _Desks, owing: dict[Shard, Owed]) -> None:
         self._node, self._desks, self._owing = node, desks, owing
         self._models, self._extents = Models(node.store), defaultdict[int, Extents](Extents)
+        self._looks = deque(plan(join([owed.spans for owed in owing.values()])))
 
     async def run(self, old: bool) -> None:
-        for look in plan(join([owed.spans for owed in self._owing.values()])):
+        while self._looks:
             try:
-                await self._take(look)
+                await self._take(look := self._looks.popleft())
             except (SkywatchError, TimeoutError) as error:
                 self._node.log.warning("a second look must be taken again", cause=repr(error))
             if not old and look.until < self._node.now() - _OLD_S:
@@ -114,7 +115,7 @@ class _Round:
         calibration = max(owed.calibration for owed in owing.values())
         model = await self._models.at(calibration)
         node.log.info("looking again", since=look.since, aircraft=len(look.aircraft))
-        logged = _Logged(node, look, model, self._extents)
+        logged = _Logged(node, look, model, self._extents, is_last=not self._looks)
         await logged.locate(owing)
         async for alert, case in take(look, logged, model):
             finding = Finding(alert, calibration, logged.entries, encode_case(case))
@@ -132,8 +133,11 @@ class _Round:
 class _Logged:
     """The logs and the archive, as a look reads them."""
 
-    def __init__(self, node: Node, look: Look, model: Model, extents: dict[int, Extents]) -> None:
+    def __init__(
+        self, node: Node, look: Look, model: Model, extents: dict[int, Extents], is_last: bool
+    ) -> None:
         self._node, self._look, self._model, self._extents = node, look, model, extents
+        self._is_last = is_last  # of its round, so that no other would gain by the extents
         self._history = History(node.config, node.store, node.registry)  # caches end with the look
         self.entries: dict[int, tuple[int, int]] = {}  # by ingest node: the first and the last
 
@@ -154,7 +158,7 @@ class _Logged:
             extents = self._extents[ingest]
             for number, end in extents.runs(first, last, self._look):
                 async for batch in log.batches(number, end, aircraft):
-                    if aircraft is None:
+                    if aircraft is None and not self._is_last:
                         extents.note(number, *extent(batch, self._model))
                         number += 1
                     yield batch
