@@ -3,26 +3,25 @@
 python -m benchmarks.encoding
 """
 
-import asyncio
 import time
 from itertools import product
 
 import numpy as np
 
 from benchmarks.delivery import LOADS, make_operators, make_ticks
-from skywatch.base.packing import pack, unpack
 from skywatch.cluster.registry import Operator, Registry, pack_region
+from skywatch.live.delivery.answers import Answer, decode_answer, encode_answer
 from skywatch.live.delivery.excerpts import Excerpt, Query
-from skywatch.live.delivery.publisher import FORMAT
-from skywatch.live.gateway.pages import Page, encode
+from skywatch.live.gateway.events import DATA_BYTES
+from skywatch.live.gateway.pages import Page, share_out
 from tests.support.cluster import WORLD
 
 ROUNDS = 30
 
 
-async def main() -> None:
+def main() -> None:
     print("load    worldwide   a gateway's round: at the writers   at the gateway")
-    for name, worldwide in product(("peak", "growth"), (0, 3)):
+    for name, worldwide in product(("peak", "growth", "world"), (0, 1)):
         load, world = LOADS[name], pack_region({"type": "Polygon", "coordinates": WORLD})
         regional = make_operators(load.operators, np.random.default_rng(0))
         operators = [Operator(f"world{n}", world) for n in range(worldwide)]
@@ -32,12 +31,19 @@ async def main() -> None:
             began, excerpts = time.process_time(), [Excerpt(0) for _ in ticks]
             for excerpt, tick in zip(excerpts, ticks, strict=True):
                 excerpt.extend(query, tick)
-            answers, cut = [pack(FORMAT, each) for each in excerpts], time.process_time()
-            await encode([Page(query, unpack(FORMAT, a, Excerpt)) for a in answers], Registry())
+            sent = [encode_answer(Answer("a", each), squeezed=True) for each in excerpts]
+            cut = time.process_time()
+            pages = [Page(query, decode_answer(each).excerpt) for each in sent]
+            share_out(pages, Registry(), {})
+            for tick in (tick for page in pages for tick in page.ticks):
+                for operator, share in tick.shares.items():
+                    done = 0
+                    while done < len(share[0]):
+                        done += tick.piece(operator, 0, done, DATA_BYTES, 1)[1]
             runs.append((cut - began, time.process_time() - cut))
         writers_ms, gateway_ms = 1000 * np.median(runs, axis=0)
         print(f"{name:8}{worldwide:9}{writers_ms:33.1f} ms{gateway_ms:14.1f} ms")
 
 
 if __name__ == "__main__":
-    asyncio.run(main())
+    main()

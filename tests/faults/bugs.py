@@ -115,8 +115,8 @@ BUGS = {
         "in sequence",
         "crash-scorer",
         "live/gateway/verdicts.py",
-        'self._parts += b",", piece',
-        'self._parts[:0] = b",", piece',
+        'self._draft += b",", piece',
+        'self._draft[:0] = b",", piece',
     ),
     "gateways disagree": Bug(
         "one id, one content",
@@ -158,8 +158,8 @@ BUGS = {
         "lost is told",
         "crash-gateway",
         "live/gateway/verdicts.py",
-        "if not text or ",
-        'if not text or (not self._since and KINDS[kind] == b"lost") or ',
+        "if kind < begun.kinds",
+        'if (not self._since and KINDS[kind] == b"lost") or kind < begun.kinds',
     ),
     "lost is not told of a backlog": Bug(
         "lost follows a backlog",
@@ -268,8 +268,8 @@ BUGS = {
         "on time (speed)",
         "crash-gateway",
         "live/gateway/feed.py",
-        "ring.add(page)",
-        "ring.add(page); await asyncio.sleep(6 * (self.now() % 20 < 1))",
+        "self._end_round(pages)",
+        "await asyncio.sleep(6 * (self.now() % 20 < 1)); self._end_round(pages)",
     ),
     "thin coverage is shown as clean": Bug(
         "no false clean",

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import json
+import sys
 import time
 from pathlib import Path
 
@@ -59,6 +61,13 @@ def make_tick(decided, successors=0, regions=REGIONS, partial=0):
 
 def tick_entry(decided, successors=0, regions=REGIONS):
     return encode_tick(make_tick(decided, successors, regions))
+
+
+def spelled(tick, operator, kind):
+    """All of one kind that an operator is sent of a page's tick."""
+    if kind not in tick.shares[operator]:
+        return []
+    return json.loads(b"[%b]" % tick.piece(operator, kind, 0, sys.maxsize, 1)[0])
 
 
 class Shard:

@@ -6,12 +6,15 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from skywatch.base import edition
+from skywatch.live.delivery.excerpts import Part
 from skywatch.live.gateway import verdicts
-from skywatch.live.gateway.events import KINDS, pieces
-from tests.live.delivery.outcomes import WEST, late, lost, point, verdict, without_fix
-from tests.live.gateway.rig import WAIT_S, Stream
+from skywatch.live.gateway.events import KINDS
+from skywatch.live.gateway.pages import Tick
+from tests.live.delivery.outcomes import WEST, late, lost, outcome, point, verdict, without_fix
+from tests.live.gateway.rig import WAIT_S, Stream, make_tick, spelled
 
 NAMES = [kind.decode() for kind in KINDS]
 
@@ -82,13 +85,22 @@ async def test_no_id_is_given_that_a_gateway_of_the_last_edition_would_refuse(ri
     assert not any("_" in last for last, *_ in events)
 
 
-@pytest.mark.parametrize("skip", range(6))
-def test_an_item_that_is_too_long_for_any_piece_goes_alone(skip):
-    every = [{"receptions": [*range(count)]} for count in (1, 40, 2, 2, 40)]
-    text = json.dumps(every, separators=(",", ":")).encode()[1:-1]
+@pytest.mark.parametrize("skip", range(5))
+@pytest.mark.parametrize(("kind", "most_bytes"), [(0, 3000), (4, 50)])
+def test_an_item_that_is_too_long_for_any_piece_goes_alone(skip, kind, most_bytes):
+    counts = 1, 1000, 2, 2, 1000
+    tracks = np.concatenate([point(n, WEST) for n in range(5)])
+    decided = replace(outcome([verdict(n, WEST) for n in range(5)]), tracks=tracks)
+    decided.verdicts["used"] = counts
+    decided = replace(decided, receptions=np.arange(sum(counts)))
+    points = [json.dumps({"receptions": [*range(count)]}).encode() for count in counts]
+    tick = Tick(Part(1, decided, make_tick(decided).routes), {"west"}, points)
+    every = spelled(tick, "west", kind)
+    assert [len(each["receptions"]) for each in every] == [*counts]
     sent = every[:skip]
-    for piece, count in pieces(text, skip, 50):
+    while len(sent) < len(every):
+        piece, count = tick.piece("west", kind, len(sent), most_bytes, 1)
         sent += (some := json.loads(b"[%b]" % piece))
-        assert len(piece) <= 50 or len(some) == 1
-        assert count == len(sent) % len(every)
+        assert len(piece) <= most_bytes or len(some) == 1
+        assert count == len(some) > 0
     assert sent == every

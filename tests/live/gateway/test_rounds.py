@@ -7,14 +7,16 @@ import pytest
 
 from skywatch.cluster.registry import Registry
 from skywatch.formats.tick import encode_tick
-from skywatch.live.delivery import publisher, shards
+from skywatch.live.delivery import answers, publisher, shards
 from skywatch.live.delivery.excerpts import Excerpt, Query
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.gateway import backlog, pages
 from skywatch.live.gateway.gateway import GATEWAY
+from skywatch.live.gateway.verdict_json import VerdictJson
+from skywatch.live.gateway.verdicts import VerdictStream
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, lost, outcome, verdict
-from tests.live.gateway.rig import Stream, make_tick, until
+from tests.live.gateway.rig import Stream, make_tick, spelled, until
 from tests.storage.log.fake import FakeLane, now, simulate
 
 TICKS, TICK_VERDICTS = 12, 500
@@ -127,9 +129,9 @@ def test_a_reader_that_knows_the_newest_tick_is_answered_as_the_next_is_committe
 
 
 def test_readers_of_nearly_a_whole_tick_share_an_answer_and_show_only_their_rows(monkeypatch):
-    squeezed, compress = [], publisher.zstandard.compress
+    squeezed, compress = [], answers.zstandard.compress
     monkeypatch.setattr(
-        publisher.zstandard, "compress", lambda *given: squeezed.append(given) or compress(*given)
+        answers.zstandard, "compress", lambda *given: squeezed.append(given) or compress(*given)
     )
 
     async def scenario(world):
@@ -141,8 +143,9 @@ def test_readers_of_nearly_a_whole_tick_share_an_answer_and_show_only_their_rows
         for names in (["west"], ["east"], ["west", "east"]):
             query = Query(0, dict.fromkeys(names, 0))
             page = pages.Page(query, await ShardReader(store, "s", "a").read(query))
-            await pages.encode([page], Registry())
-            shown.append({name: s.verdicts.count(b'"frame"') for name, (s,) in page.shares.items()})
+            pages.share_out([page], Registry(), {})
+            (tick,) = page.ticks
+            shown.append({name: len(spelled(tick, name, 0)) for name in tick.shares})
         publishing.cancel()
         return shown
 
@@ -161,7 +164,7 @@ def test_a_small_operator_does_not_resume_at_the_pace_of_a_large_one(monkeypatch
         for number in range(1, TICKS + 1):
             writer.add(number, tick)
         publishing = asyncio.create_task(writer.run())
-        behind = backlog.Backlog(ShardReader(store, "s", "a"), Registry(), asyncio.Lock())
+        behind = backlog.Backlog(ShardReader(store, "s", "a"), Registry())
 
         async def reads(operator):
             count = last = 0
@@ -235,20 +238,26 @@ async def test_clients_that_resume_together_share_work_that_is_done_in_turns(
     rig, monkeypatch, kept_ticks
 ):
     monkeypatch.setattr(publisher, "KEEP_TICKS", kept_ticks)
-    monkeypatch.setattr(pages, "BATCH_VERDICTS", TICK_VERDICTS)
     monkeypatch.setattr(backlog, "_GATHER_S", 0.3)
-    encoded, encode = [], pages.VerdictJson
+    encoded, turns, piece, poll = [], [], VerdictJson.piece, VerdictStream.poll
 
-    def counting(outcomes):
-        encoded.append(sum(len(each.verdicts) for each in outcomes))
-        return encode(outcomes)
+    def counting(*asked):
+        encoded.append((spelt := piece(*asked))[1])
+        return spelt
+
+    def turn(*asked):
+        before, events = len(encoded), poll(*asked)
+        turns.append(sum(encoded[before:]))
+        return events
 
     gateway, last = await fall_behind(rig, TICKS, TICK_VERDICTS)
-    monkeypatch.setattr(pages, "VerdictJson", counting)
+    monkeypatch.setattr(VerdictJson, "piece", counting)
+    monkeypatch.setattr(VerdictStream, "poll", turn)
     clients = (resume(gateway, last, each, TICKS * TICK_VERDICTS) for each in ["west", "east"] * 2)
     for seqs in await asyncio.gather(*clients):
         assert seqs == sorted([*range(TICKS)] * TICK_VERDICTS)
-    assert encoded == [2 * TICK_VERDICTS] * TICKS
+    assert sum(encoded) == sum(turns) == 2 * TICK_VERDICTS * TICKS
+    assert max(turns) <= 2 * TICK_VERDICTS
 
 
 async def test_a_backlog_has_statuses_all_through_it_however_quickly_it_is_written(rig):

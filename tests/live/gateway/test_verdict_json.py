@@ -2,23 +2,27 @@ import json
 
 import numpy as np
 import pytest
+import zstandard
 from msgspec.structs import replace
 from numpy.lib.recfunctions import require_fields
 
+from skywatch.base import edition
 from skywatch.base.packing import pack
 from skywatch.cluster.registry import Registry
 from skywatch.core.engine.outcome import LOST, UNTOLD, VERDICT, Outcome, TimeBasis, Verdict
 from skywatch.core.engine.tables import verdict_table
+from skywatch.formats.narrow_ids import NarrowIds
+from skywatch.formats.receptions import first_id_of
 from skywatch.formats.routes import Recipients
 from skywatch.formats.tick import Terms
+from skywatch.live.delivery.answers import FORMAT, Answer, decode_answer, encode_answer
 from skywatch.live.delivery.excerpts import Excerpt, Part, Query
-from skywatch.live.delivery.publisher import FORMAT, Answer, decode_answer
 from skywatch.live.gateway import verdict_json
-from skywatch.live.gateway.pages import Page, encode
+from skywatch.live.gateway.pages import Page, share_out
 from skywatch.live.gateway.verdict_json import VerdictJson
 from skywatch.migrations.verdict_columns import FROM_EDITION_3
 from tests.live.delivery.outcomes import WEST, outcome, verdict
-from tests.live.gateway.rig import make_tick
+from tests.live.gateway.rig import make_tick, spelled
 
 FLOATS = [name for name in VERDICT.names if VERDICT[name].kind == "f"]
 
@@ -45,7 +49,7 @@ def any_outcome(random, count):
 def test_the_json_is_the_verdict_table(counts):
     random = np.random.default_rng(0)
     outcomes = [any_outcome(random, count) for count in counts]
-    rows = json.loads(VerdictJson(outcomes).array())
+    rows = [row for each in outcomes for row in json.loads(VerdictJson(each).array())]
     assert [*map(repr, rows)] == [*map(repr, verdict_table(*outcomes).to_pylist())]
 
 
@@ -55,10 +59,10 @@ def test_the_longest_verdict_fits_its_room():
         rows[name] = -8_888_888_888.123456
     rows[["late", "confirmed", "outvoted", "used"]] = True, False, False, 0
     longest = Outcome(2e9 / 3, "", rows, np.zeros(0, np.int64), np.zeros(0, LOST), [])
-    assert len(VerdictJson([longest]).array()) < verdict_json._ROW_BYTES - 100
+    assert len(VerdictJson(longest).array()) < verdict_json._ROW_BYTES - 100
 
 
-async def test_operators_share_a_verdict_and_each_is_shown_it_under_its_own_limit():
+def test_operators_share_a_verdict_and_each_is_shown_it_under_its_own_limit():
     tick = make_tick(outcome([verdict(address, WEST) for address in range(5)]))
     tick.outcome.verdicts["verdict"] = Verdict.CLEAN
     tick.outcome.verdicts["resolution_km"] = [40, 1, 5, 40, 40]
@@ -69,10 +73,11 @@ async def test_operators_share_a_verdict_and_each_is_shown_it_under_its_own_limi
     page = Page(Query(0, dict.fromkeys(["fine", "any", "middling"], 0)), Excerpt(0))
     page.excerpt.extend(page.query, replace(tick, routes=routes, progress=progress))
     assert len(page.excerpt.parts[0].outcome.verdicts) == 4
-    await encode([page], Registry())
+    share_out([page], Registry(), {})
+    (held,) = page.ticks
     shown = {
-        name: [[row["resolution_km"] for row in json.loads(b"[%b]" % t)] for t in share.texts[:2]]
-        for name, (share,) in page.shares.items()
+        name: [[row["resolution_km"] for row in spelled(held, name, kind)] for kind in (0, 1)]
+        for name in held.shares
     }
     assert shown == {
         "fine": [[1, None, None], [None]],
@@ -92,6 +97,34 @@ def test_the_last_release_and_this_one_can_read_each_others_verdict_rows():
     excerpt = Excerpt(1, parts=[Part(1, earlier, make_tick(outcome([])).routes)])
     (part,) = decode_answer(pack(FORMAT, Answer("a", excerpt))).excerpt.parts
     unstated = dict.fromkeys(FROM_EDITION_3)
-    expected = [row | unstated for row in json.loads(VerdictJson([sent]).array())]
+    expected = [row | unstated for row in json.loads(VerdictJson(sent).array())]
     assert part.outcome.verdicts.dtype == VERDICT
-    assert json.loads(VerdictJson([part.outcome]).array()) == expected
+    assert json.loads(VerdictJson(part.outcome).array()) == expected
+
+
+@pytest.mark.parametrize("squeezed", [False, True])
+@pytest.mark.parametrize("in_force", [2, 3])
+def test_an_answer_keeps_any_ids_and_is_as_the_last_release_reads_it(
+    monkeypatch, in_force, squeezed
+):
+    monkeypatch.setattr(edition, "in_force", in_force)
+    random, routes = np.random.default_rng(0), make_tick(outcome([])).routes
+    sent = [any_outcome(random, count) for count in (300, 0, 5000, 1)]
+    sent[2].receptions[:] = random.integers(-(1 << 63), 1 << 63, len(sent[2].receptions))
+    excerpt = Excerpt(4, parts=[Part(n, each, routes) for n, each in enumerate(sent, 1)])
+    data = encode_answer(Answer("a", excerpt), squeezed=squeezed)
+    if in_force == 2:
+        assert (zstandard.decompress(data) if squeezed else data).startswith(b"excerpt/1\n")
+    for part, each in zip(decode_answer(data).excerpt.parts, sent, strict=True):
+        assert pack(FORMAT, part.outcome) == pack(FORMAT, each)
+
+
+def test_the_ids_of_a_tick_take_three_bytes_each():
+    random = np.random.default_rng(0)
+    firsts = first_id_of(np.arange(24)) + random.integers(1 << 40, size=24)
+    ids = random.permutation((firsts[:, None] + random.integers(400_000, size=(24, 5000))).ravel())
+    narrow = NarrowIds.of(ids)
+    assert len(pack(FORMAT, narrow)) < 3.05 * len(ids)
+    assert np.array_equal(narrow.widened(), ids)
+    with pytest.raises(ValueError, match="do not belong together"):
+        replace(narrow, highs=narrow.highs[:-1]).widened()

@@ -1,5 +1,6 @@
 """A run of a shard's ticks, cut down to what one reader needs."""
 
+from collections.abc import Container
 from typing import Final, Self
 
 import msgspec
@@ -7,10 +8,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from skywatch.base.jit import Array
-from skywatch.core.engine.outcome import Outcome, with_verdicts
+from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.sequencing.ordering import JUDGED_BY_S
 from skywatch.formats.routes import NOBODY, Recipients, Routes
 from skywatch.formats.tick import Progress, SavedTick
+from skywatch.live.delivery.cutting import receptions_of
 
 DELAYED_S: Final = 5.0 - JUDGED_BY_S
 """With a watermark older than this, a verdict may be missing 5 s after its message."""
@@ -82,7 +84,7 @@ class Excerpt(msgspec.Struct, array_like=True):
         if cut := _incidents(tick) if query.incidents else _shares(tick, wanted):
             terms = tick.progress.terms
             self.parts.append(Part(self.last, *cut, terms.limits_km if terms else None))
-            sent = sum(s.stop - s.start for name, s in cut[1].verdicts.spans() if name in wanted)
+            sent = sum(map(len, own_rows(cut[1].verdicts, wanted).values()))
             operators_each = sent / max(len(cut[0].verdicts), 1)
             self.size += round(size_of(cut[0]) * (1 if query.incidents else max(operators_each, 1)))
 
@@ -94,22 +96,31 @@ def size_of(outcome: Outcome) -> int:
     )
 
 
+def own_rows(recipients: Recipients, operators: Container[str]) -> dict[str, Array]:
+    """Of those of these operators that are sent any."""
+    rows, starts = recipients.rows, recipients.starts
+    return {
+        name: rows[starts[index] : starts[index + 1]]
+        for index, name in enumerate(recipients.operators)
+        if name in operators
+    }
+
+
 def _shares(tick: SavedTick, operators: set[str]) -> tuple[Outcome, Routes] | None:
-    most = _NEARLY_ALL * len(tick.outcome.verdicts)
-    if any(
-        s.stop - s.start > most and name in operators for name, s in tick.routes.verdicts.spans()
-    ):
-        routes = replace(tick.routes, incidents=NOBODY, degraded=NOBODY, belated=NOBODY)
-        return _for_gateways(tick.outcome), routes
-    rows, verdicts = _sent_to(tick.routes.verdicts, operators)
-    gone, lost = _sent_to(tick.routes.lost, operators)
-    listed, no_fix = _sent_to(tick.routes.no_fix, operators)
-    points, tracks = _sent_to(tick.routes.tracks, operators)
+    outcome, routes = _for_gateways(tick.outcome), tick.routes
+    own = own_rows(routes.verdicts, operators)
+    if max(map(len, own.values()), default=0) > _NEARLY_ALL * len(outcome.verdicts):
+        return outcome, replace(routes, incidents=NOBODY, degraded=NOBODY, belated=NOBODY)
+    rows, verdicts = _sent_to(own)
+    gone, lost = _sent_to(own_rows(routes.lost, operators))
+    listed, no_fix = _sent_to(own_rows(routes.no_fix, operators))
+    points, tracks = _sent_to(own_rows(routes.tracks, operators))
     if not (len(rows) or len(gone) or len(listed) or len(points)):
         return None
-    outcome = with_verdicts(_for_gateways(tick.outcome), rows)
     outcome = replace(
         outcome,
+        verdicts=outcome.verdicts.take(rows),
+        receptions=receptions_of(outcome, rows),
         lost=outcome.lost.take(gone),
         no_fix=outcome.no_fix.take(listed),
         tracks=outcome.tracks.take(points),
@@ -122,9 +133,8 @@ def _for_gateways(outcome: Outcome) -> Outcome:
     return replace(outcome, incidents=[], **unwanted)
 
 
-def _sent_to(recipients: Recipients, operators: set[str]) -> tuple[Array, Recipients]:
+def _sent_to(own: dict[str, Array]) -> tuple[Array, Recipients]:
     """Those operators' rows, each once, and who is sent each row of the result."""
-    own = {name: recipients.rows[span] for name, span in recipients.spans() if name in operators}
     if not own:
         return NOBODY.rows, NOBODY
     sent = Recipients.each(own)

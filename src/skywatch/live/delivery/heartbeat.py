@@ -26,13 +26,17 @@ class Heartbeats:
     def __init__(self, alerts: SavedAlerts) -> None:
         self._alerts = alerts
         self._heard: deque[Heartbeat] = deque(maxlen=_KEPT)
+        self._through, self._through_at = -math.inf, -1  # and the step for which that holds
 
     async def follow(self, bus: Bus) -> None:
         async with bus.subscribe(_SUBJECT) as inbox:
             async for message in inbox:
                 self._heard.append(unpack(FORMAT, message.data, Heartbeat))
+                self._through_at = -1
 
     def through(self) -> float:
         """This process has the alerts of every tick that was issued by this time."""
-        held = (each.through for each in self._heard if each.step <= self._alerts.number)
-        return max(held, default=-math.inf)
+        if self._through_at != (number := self._alerts.number):
+            held = (each.through for each in self._heard if each.step <= number)
+            self._through, self._through_at = max(held, default=-math.inf), number
+        return self._through

@@ -7,24 +7,18 @@ Readers pull, so one that is slow or behind gets fewer and larger answers, and n
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Callable
 from itertools import islice
 from typing import Final
 
-import msgspec
-import zstandard
-from msgspec.structs import replace
 from prometheus_client import Counter
 
-from skywatch.base.packing import pack, unpack
-from skywatch.core.engine.outcome import Outcome
+from skywatch.base.packing import unpack
 from skywatch.formats.tick import Progress, SavedTick
-from skywatch.live.delivery.excerpts import Excerpt, Query, Watermark, size_of
-from skywatch.migrations.outcomes import as_written, upgraded
+from skywatch.live.delivery.answers import FORMAT, Answer, encode_answer
+from skywatch.live.delivery.excerpts import Excerpt, Part, Query, Watermark, size_of
 from skywatch.storage.log import Bus, Message
 from skywatch.storage.log.bus import MESSAGE_BYTES
 
-FORMAT: Final = "excerpt/1"
 KEEP_TICKS: Final = 150
 KEEP_BYTES: Final = 48 << 20
 ANSWER_BYTES: Final = 512 << 10
@@ -35,25 +29,6 @@ A stalled writer holds back every empty answer, so that the reader hears its suc
 _STOPPED_S: Final = 1.0
 
 _BYTES = Counter("skywatch_excerpt_bytes", "Bytes of ticks sent to their readers", ["reader"])
-
-
-class Answer(msgspec.Struct, frozen=True, array_like=True):
-    machine: str  # the writer's
-    excerpt: Excerpt | None
-    only_in_log: int = 0  # with no excerpt: read the log, up to this entry
-
-
-def decode_answer(data: bytes) -> Answer:
-    is_squeezed = data.startswith(zstandard.FRAME_HEADER)
-    answer = unpack(FORMAT, zstandard.decompress(data) if is_squeezed else data, Answer)
-    return _with_outcomes(answer, upgraded)
-
-
-def _with_outcomes(answer: Answer, converted: Callable[[Outcome], Outcome]) -> Answer:
-    """The other end may run the last release."""
-    if excerpt := answer.excerpt:
-        excerpt.parts = [replace(part, outcome=converted(part.outcome)) for part in excerpt.parts]
-    return answer
 
 
 def subject(log: str) -> str:
@@ -68,14 +43,13 @@ class Publisher:
         self._last, self._room = last, KEEP_BYTES
         self._watermark: Watermark | None = None
         self._moved_at = 0.0
-        self._largest = b"", b""  # or nearly, of the answers since the last tick; and that squeezed
+        self._shared: dict[tuple[int, ...], bytes] = {}  # answers that are up to date, by ticks
         self._moved = asyncio.Event()
 
     def add(self, number: int, tick: SavedTick) -> None:
         """Call this for each tick once it is committed."""
         assert number == self._last + 1
         self._ticks.append(tick)
-        self._largest = b"", b""
         self._last, self._room = number, self._room - size_of(tick.outcome)
         while len(self._ticks) > KEEP_TICKS or self._room < 0:
             self._room += size_of(self._ticks.popleft().outcome)
@@ -84,6 +58,7 @@ class Publisher:
     def idle(self, progress: Progress) -> None:
         """The shard has got this far, with nothing to commit since the last tick."""
         self._watermark, self._moved_at = Watermark.of(progress), asyncio.get_running_loop().time()
+        self._shared.clear()
         moved, self._moved = self._moved, asyncio.Event()
         moved.set()
 
@@ -102,8 +77,7 @@ class Publisher:
                     await self._moved.wait()
         self._fill(excerpt, query)  # a tick may have come just as the hold ended
         if query.after <= self._last and (answer := self._answer(excerpt)):
-            data = pack(FORMAT, _with_outcomes(answer, as_written))
-            data = self._squeezed(data) if self._bus.round_trip_s > 0 else data
+            data = self._encoded(answer)
             _BYTES.labels("dispatcher" if query.incidents else "gateway").inc(len(data))
             await self._bus.publish(message.reply, data)
 
@@ -111,17 +85,23 @@ class Publisher:
         """Given that it has no rows."""
         return query.incidents or bool(self._watermark and self._watermark.issued <= query.known)
 
-    def _squeezed(self, data: bytes) -> bytes:
-        """Between data centres the bytes take longer than squeezing them does.
+    def _encoded(self, answer: Answer) -> bytes:
+        """Every gateway that has a worldwide stream is sent the same ticks, uncut.
 
-        Every gateway that has a worldwide stream is sent the same answer, which is the largest.
+        Between data centres the bytes take longer than squeezing them does.
         """
-        if data == self._largest[0]:
-            return self._largest[1]
-        squeezed = zstandard.compress(data, 1)
-        if len(data) >= len(self._largest[0]) // 2:
-            self._largest = data, squeezed
-        return squeezed
+        excerpt, is_far = answer.excerpt, self._bus.round_trip_s > 0
+        if not excerpt or excerpt.more or not all(map(self._is_uncut, excerpt.parts)):
+            return encode_answer(answer, squeezed=is_far)
+        if (key := (excerpt.last, *(part.number for part in excerpt.parts))) not in self._shared:
+            self._shared[key] = encode_answer(answer, squeezed=is_far)
+        return self._shared[key]
+
+    def _is_uncut(self, part: Part) -> bool:
+        back = part.number - self._last - 1
+        return -back <= len(self._ticks) and (
+            part.outcome.verdicts is self._ticks[back].outcome.verdicts
+        )
 
     def _fill(self, excerpt: Excerpt, query: Query) -> bool:
         """Add the ticks that the excerpt lacks. Returns whether it is up to date, yet empty."""

@@ -8,8 +8,9 @@ from typing import Any, Final, NamedTuple
 
 from skywatch.base.packing import pack
 from skywatch.formats.tick import decode_tick
+from skywatch.live.delivery.answers import FORMAT, Answer, decode_answer
 from skywatch.live.delivery.excerpts import Excerpt, Query
-from skywatch.live.delivery.publisher import FORMAT, HOLD_S, Answer, decode_answer, subject
+from skywatch.live.delivery.publisher import HOLD_S, subject
 from skywatch.storage.log import Entry, Store
 from skywatch.storage.log.hedging import first_answer
 

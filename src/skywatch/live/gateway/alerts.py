@@ -29,7 +29,7 @@ class AlertStream:
     def __init__(self, gateway: Gateway, source: Source, operator: str) -> None:
         self._gateway, self._operator, self._source = gateway, operator, source
         self._upcoming: asyncio.Task[Sequence[Numbered]] | None = None
-        self._seq, self._start = 0, b""
+        self._seq, self._start, self._news = 0, b"", asyncio.Event()
         self._served_at = gateway.node.now()  # when it last sent alerts, or was owed none
 
     def begin(self, seq: int, *, tell: bool) -> None:
@@ -46,6 +46,7 @@ class AlertStream:
         assert self._upcoming
         gateway, now = self._gateway, self._gateway.node.now()
         deliveries: Sequence[Numbered] = []
+        self._news.clear()
         if self._upcoming.done():
             deliveries = self._upcoming.result()
             self._seq = deliveries[-1].seqs[self._operator]
@@ -63,12 +64,17 @@ class AlertStream:
 
     async def pause(self) -> None:
         """Until the next poll. All idle streams wake together."""
-        assert self._upcoming
         rest_s = HEARTBEAT_S - self._gateway.node.now() % HEARTBEAT_S
-        await asyncio.wait([self._upcoming], timeout=rest_s)
+        beat = asyncio.get_running_loop().call_later(rest_s, self._news.set)
+        try:
+            await self._news.wait()
+        finally:
+            beat.cancel()
 
     def _fetch(self) -> asyncio.Task[Sequence[Numbered]]:
-        return asyncio.create_task(self._source.after(self._operator, self._seq))
+        upcoming = asyncio.create_task(self._source.after(self._operator, self._seq))
+        upcoming.add_done_callback(lambda _: self._news.set())
+        return upcoming
 
     def _event(self, delivery: Numbered) -> bytes:
         alert = delivery.for_operator(self._operator)

@@ -6,14 +6,16 @@ one tick fills a read go apart from the rest, which would otherwise keep to thei
 """
 
 import asyncio
+import math
+from collections import Counter
 from typing import Final
 
 from skywatch.base.errors import FormatError
 from skywatch.cluster.registry import Registry
-from skywatch.live.delivery.excerpts import Part, Query
+from skywatch.live.delivery.excerpts import Part, Query, own_rows, size_of
 from skywatch.live.delivery.publisher import ANSWER_BYTES
 from skywatch.live.delivery.shards import READ_TICKS, ShardReader
-from skywatch.live.gateway.pages import Page, encode
+from skywatch.live.gateway.pages import Page, share_out
 from skywatch.storage.log import Trimmed
 
 NEAR_TICKS: Final = 2 * READ_TICKS
@@ -22,9 +24,8 @@ _GATHER_S: Final = 0.01
 
 
 class Backlog:
-    def __init__(self, reader: ShardReader, registry: Registry, encoding: asyncio.Lock) -> None:
-        """All shards' backlogs share `encoding`, so live work waits for one of them at most."""
-        self.reader, self._registry, self._encoding = reader, registry, encoding
+    def __init__(self, reader: ShardReader, registry: Registry) -> None:
+        self.reader, self._registry = reader, registry
         self._waiting: dict[asyncio.Future[Page], tuple[str, int]] = {}  # longest first
         self._large: set[str] = set()  # operators
         self._serving: asyncio.Task[None] | None = None
@@ -68,15 +69,23 @@ class Backlog:
                     if after == query.after and not wanted.done():
                         wanted.set_exception(error)
                 continue
-            async with self._encoding:
-                await encode([page], self._registry)
-            for operator, shares in (page.shares or {}).items():
-                is_large = len(shares[-1].verdicts) > ANSWER_BYTES
+            served = {
+                wanted: operator
+                for wanted, (operator, after) in self._waiting.items()
+                if query.operators.get(operator, math.inf) <= after <= page.last
+                and not wanted.done()
+            }
+            share_out([page], self._registry, Counter(served.values()))
+            self._note_sizes(page)
+            for wanted in served:
+                wanted.set_result(page)
+
+    def _note_sizes(self, page: Page) -> None:
+        for part in page.excerpt.parts[-1:]:
+            row_bytes = size_of(part.outcome) / max(len(part.outcome.verdicts), 1)
+            for operator, rows in own_rows(part.routes.verdicts, page.query.operators).items():
+                is_large = len(rows) * row_bytes > ANSWER_BYTES / 2
                 (self._large.add if is_large else self._large.discard)(operator)
-            for wanted, (operator, after) in self._waiting.items():
-                served = operator in query.operators and query.operators[operator] <= after
-                if served and after <= page.last and not wanted.done():
-                    wanted.set_result(page)
 
     def _next_query(self) -> Query:
         first, longest = next(iter(self._waiting.values()))

@@ -1,10 +1,7 @@
 """Server-sent events, and the ids that let any gateway carry on a verdict stream."""
 
 import re
-from collections.abc import Iterator
 from typing import Final, NamedTuple
-
-import numpy as np
 
 from skywatch.cluster.config import Layout
 from skywatch.formats.steps import Position
@@ -20,35 +17,13 @@ _ID = re.compile(
 _CLUSTER_CHARACTERS = 4
 
 
-def event(kind: bytes, event_id: bytes, *data: bytes) -> bytes:
-    """The data may be in pieces, which are then copied only once."""
-    return b"".join([b"event: %b\nid: %b\ndata: " % (kind, event_id), *data, b"\n\n"])
+def event_head(kind: bytes, event_id: bytes) -> bytes:
+    """What comes before its data. A blank line ends it."""
+    return b"event: %b\nid: %b\ndata: " % (kind, event_id)
 
 
-def pieces(text: bytes, skip: int, most_bytes: int) -> Iterator[tuple[bytes, int]]:
-    """Cuts up the items of a JSON array without its brackets, after the first `skip` of them.
-
-    With each piece comes the number of items up to its end, or 0 with the last. The items are
-    addresses or flat objects, and no text in them holds a brace.
-    """
-    between, start, count = b"," + text[:1], 0, skip
-    for _ in range(skip):
-        if not (start := text.find(between, start) + 1):
-            return
-    while len(text) - start > most_bytes:
-        end = text.rfind(between, start, start + most_bytes)
-        if end < 0 and (end := text.find(between, start)) < 0:
-            break
-        count += _count_items(piece := text[start:end])
-        yield piece, count
-        start = end + 1
-    yield text[start:], 0
-
-
-def _count_items(piece: bytes) -> int:
-    """NumPy counts ten times as fast as `bytes.count`."""
-    openings = int(np.count_nonzero(np.frombuffer(piece, np.uint8) == piece[0]))
-    return openings // 2 if piece.startswith(b'"') else openings
+def event(kind: bytes, event_id: bytes, data: bytes) -> bytes:
+    return b"%b%b\n\n" % (event_head(kind, event_id), data)
 
 
 class Begun(NamedTuple):

@@ -1,11 +1,11 @@
 """The newest ticks of every shard, for the operators that this gateway's clients belong to.
 
-It works in rounds: gather the shards' answers, encode them in one call, and wake the streams.
+It works in rounds: gather the shards' answers, share them out, and wake the streams.
 """
 
 import asyncio
-from collections import deque
-from typing import Final
+from collections import Counter, deque
+from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
@@ -21,14 +21,14 @@ from skywatch.live.gateway.absentees import Absentees
 from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.limits import limited
-from skywatch.live.gateway.pages import Page, encode
+from skywatch.live.gateway.pages import Page, share_out
 
 LONGEST_ROUND_S: Final = 0.4
 """Each round sends a status, which is due every second."""
 STALL_S: Final = 2.0
 KEEP_S: Final = 12.0
 SEND_S: Final = 3.0
-"""A page's JSON is kept this long. A client that is further behind is served from a backlog."""
+"""A page is sent from for this long. A client that is further behind is served from a backlog."""
 LEAD_S: Final = 1.0  # gateways that do equally well can be this far apart
 _GATHER_S: Final = 0.2  # from a round's first answer; a slower shard's goes into the next
 _EARLY_S, _BETWEEN_QUERIES_S = 0.2, 0.15
@@ -41,7 +41,7 @@ class Ring:
 
     def __init__(self, last: int) -> None:
         self.pages: deque[Page] = deque()
-        self.last, self.added = last, 0
+        self.last = last
         self.now = self.issued = 0.0
         self.due = 0.0  # when to ask for the next, by the event loop's clock
         self.successors = 0
@@ -49,7 +49,6 @@ class Ring:
 
     def add(self, page: Page) -> None:
         self.pages.append(page)
-        self.added += 1
         self.last, (self.now, self.issued) = page.last, (page.watermark.now, page.watermark.issued)
         self.successors = page.watermark.successors
         self.partial, self.overdue = page.watermark.partial, page.watermark.overdue
@@ -58,38 +57,54 @@ class Ring:
         for each in self.pages:
             if each.watermark.issued >= self.issued - SEND_S:
                 break
-            each.shares = None
+            each.ticks = None
 
-    def after(self, operator: str, number: int) -> list[Page] | None:
-        """The pages that end at or after that entry, as far as they hold the operator's rows.
+    def after(self, operator: str, number: int) -> Page | None:
+        """The page with what follows that entry, if it still holds the operator's rows.
 
-        None if there is a gap before them. A client that is ahead gets the newest, for its time.
+        A client that is level or ahead gets the newest, for its time.
         """
         if number >= self.last:
-            return [self.pages[-1]] if self.pages else []
-        found: list[Page] = []
+            return self.pages[-1] if self.pages else None
         for page in reversed(self.pages):
-            if page.shares is None or not page.covers(operator, max(number, page.query.after)):
-                found.clear()
-            else:
-                found.append(page)
             if page.query.after <= number:
-                return found[::-1] or None
+                return page if page.ticks is not None and page.covers(operator, number) else None
         return None
+
+
+class Follower(NamedTuple):
+    operator: str
+    news: asyncio.Event  # set as each round ends
+
+
+class _Summary(NamedTuple):
+    """Of the rings, which every stream asks about several times a second."""
+
+    oldest: float = 0.0  # of their `issued`
+    newest: float = 0.0
+    through: float = 0.0
+    ticked_through: float = 0.0  # among those that have ticked
+    overdue: bool = False
+
+    @classmethod
+    def of(cls, rings: list[Ring]) -> "_Summary":
+        issued, through = [ring.issued for ring in rings], [ring.now for ring in rings]
+        ticked, overdue = min(filter(None, through), default=0.0), any(r.overdue for r in rings)
+        return cls(min(issued), max(issued), min(through), ticked, overdue)
 
 
 class Feed:
     def __init__(self, node: Node) -> None:
         self._node, self.now = node, node.now
         self.absentees = Absentees(node)
-        self.following: dict[Place, str] = {}  # each open verdict stream's place and operator
+        self.following: dict[Place, Follower] = {}  # the open verdict streams
         self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
         self._backlogs: dict[str, Backlog] = {}
-        self._encoding_backlog = asyncio.Lock()
         self.elsewhere = 0.0  # the furthest `judged_through` that another gateway has told of
         self.sent_after_s: list[float] = []  # each tick's age, as a stream sent it in this round
         self.generation = 0
         self.rings: list[Ring] = []
+        self._summary = _Summary()
         self._sealed: dict[int, list[Ring]] = {}  # by generation, until their ticks are old
         self._before: dict[tuple[int, int], int] = {}  # last ticks of shards sealed as it began
         self._began = self.now()
@@ -121,13 +136,13 @@ class Feed:
                 gather_s = min(self._node.newest_layout.tick_s / 2, _GATHER_S, ends - clock())
                 await asyncio.wait(asking.values(), timeout=gather_s)
                 pages = {r: asking.pop(r).result() for r in [*asking] if asking[r].done()}
-                await self._end_round(pages)
+                self._end_round(pages)
 
     def backlog(self, generation: int, shard: int) -> Backlog:
         node, log = self._node, shard_log(generation, shard)
         if log not in self._backlogs:
             reader = ShardReader(node.store, log, node.machine)
-            self._backlogs[log] = Backlog(reader, node.registry, self._encoding_backlog)
+            self._backlogs[log] = Backlog(reader, node.registry)
         return self._backlogs[log]
 
     async def recent(self, operator: str, seconds: float) -> list[Outcome]:
@@ -160,16 +175,16 @@ class Feed:
 
     def issued(self) -> float:
         """When the newest tick here was issued."""
-        return max(ring.issued for ring in self.rings)
+        return self._summary.newest
 
     def judged_through(self) -> float:
         """The watermark of the slowest shard."""
-        return min(ring.now for ring in self.rings)
+        return self._summary.through
 
     def silent_s(self) -> float:
         """For how long this gateway has had nothing new from the quietest shard."""
         now = self.now()
-        return max(abs(now - ring.issued) for ring in self.rings)
+        return max(now - self._summary.oldest, self._summary.newest - now)
 
     def stalled(self) -> bool:
         return self.silent_s() > STALL_S
@@ -182,11 +197,10 @@ class Feed:
 
     def lag_s(self) -> float:
         """How far behind the slowest shard is, among those that have ticked."""
-        return self.now() - min((ring.now for ring in self.rings if ring.now), default=self.now())
+        return self.now() - self._summary.ticked_through if self._summary.ticked_through else 0.0
 
     def delayed(self) -> bool:
-        overdue = any(ring.overdue for ring in self.rings)
-        return abs(self.lag_s()) > DELAYED_S or self.stalled() or overdue
+        return abs(self.lag_s()) > DELAYED_S or self.stalled() or self._summary.overdue
 
     def partial(self) -> bool:
         return any(ring.partial for ring in self.rings)
@@ -196,7 +210,7 @@ class Feed:
         near = self.rings[shard].last - SEND_S / self._node.newest_layout.tick_s
         return self._watched.keys() | {
             operator
-            for place, operator in self.following.items()
+            for place, (operator, _) in self.following.items()
             if place.position.generation != self.generation or place.position.numbers[shard] >= near
         }
 
@@ -215,8 +229,9 @@ class Feed:
                 ring.due = max(ring.due, clock() + node.newest_layout.tick_s - early_s)
         return page
 
-    async def _end_round(self, pages: dict[Ring, Page]) -> None:
-        await encode([*pages.values()], self._node.registry)
+    def _end_round(self, pages: dict[Ring, Page]) -> None:
+        readers = Counter(operator for operator, _ in self.following.values())
+        share_out([*pages.values()], self._node.registry, readers)
         for ring, page in pages.items():
             ring.add(page)
         issued = (part.outcome.issued for page in pages.values() for part in page.excerpt.parts)
@@ -228,6 +243,9 @@ class Feed:
         if all(ring.successors for ring in self.rings):
             self._sealed[self.generation] = self.rings
             self._begin(self.end().successor(self.rings[0].successors))
+        self._summary = _Summary.of(self.rings)
+        for _, news in self.following.values():
+            news.set()
         self.round_ended.set_result(None)
         self.round_ended = asyncio.get_running_loop().create_future()
 

@@ -15,7 +15,6 @@ from prometheus_client import Counter
 
 MAX_BLOCKED_S = 60.0
 """A client that takes nothing for this long is cut off. It loses nothing if it resumes."""
-_WRITE_BYTES: Final = 128 << 10  # each is copied five times, which is quick within the cache
 _FRAMING_BYTES: Final = 40  # a chunk's and a TLS record's, at most
 _TCP_THIN_LINEAR_TIMEOUTS: Final = 16
 PADDED_BYTES_S: Final = 5500
@@ -28,7 +27,8 @@ class Line:
     def __init__(self, request: web.Request, response: web.StreamResponse) -> None:
         self._transport, self._response = request.transport, response
         self._socket = self._transport and self._transport.get_extra_info("socket")
-        self._clock = asyncio.get_running_loop().time
+        self._loop = asyncio.get_running_loop()
+        self._clock = self._loop.time
         self._writes: deque[tuple[float, int]] = deque()  # when, and the bytes written by its end
         self._written, self._blocked_s = 0, 0.0
         # A stock nginx asks in HTTP/1.0, and nothing shows whether another is behind it.
@@ -48,14 +48,11 @@ class Line:
         _BYTES.inc(len(events))
         self._written += len(events) + _FRAMING_BYTES
         self._writes.append((began := self._clock(), self._written))
+        cutting_off = self._loop.call_later(MAX_BLOCKED_S, self._cut_off)
         try:
-            async with asyncio.timeout(MAX_BLOCKED_S):
-                for start in range(0, len(events), _WRITE_BYTES):
-                    await self._response.write(events[start : start + _WRITE_BYTES])
-        except TimeoutError:
-            if self._transport:
-                self._transport.abort()
-            raise ConnectionResetError from None
+            await self._response.write(events)
+        finally:
+            cutting_off.cancel()
         self._blocked_s = self._clock() - began
 
     def behind_s(self) -> float:
@@ -64,6 +61,10 @@ class Line:
         while self._writes and self._writes[0][1] <= taken:
             self._writes.popleft()
         return max(self._clock() - self._writes[0][0] if self._writes else 0.0, self._blocked_s)
+
+    def _cut_off(self) -> None:
+        if self._transport:
+            self._transport.abort()
 
     def _padding(self, size: int) -> bytes:
         """An unknown field, which clients ignore. A comment would pass for a sign of life."""

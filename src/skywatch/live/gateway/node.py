@@ -12,7 +12,7 @@ from skywatch.cluster.logs import ACKS, ALERTS, AUDIT, MARKS
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import LATE_S
 from skywatch.core.engine.tables import verdict_table
-from skywatch.formats.routes import NOBODY
+from skywatch.live.delivery import answers
 from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.delivery.heartbeat import Heartbeats
 from skywatch.live.delivery.saved import SavedAlerts
@@ -32,7 +32,8 @@ IDLE_CONNECTION_S = 30.0
 
 def warm() -> None:
     verdict_table()
-    VerdictJson([]).shares(NOBODY, 0)
+    answers.warm()
+    VerdictJson(answers.NOTHING).array()
 
 
 async def run(node: Node) -> None:

@@ -1,102 +1,93 @@
-"""An excerpt as a gateway holds it: each operator's share of each tick, ready to send."""
+"""An excerpt as a gateway holds it: each operator's share of each tick, ready to be spelled."""
 
-import asyncio
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from itertools import islice
-from typing import Final, NamedTuple
+from bisect import bisect_right
+from collections.abc import Container, Mapping, Sequence
+from itertools import accumulate, islice
 
 import msgspec
-from msgspec.structs import replace
 
+from skywatch.base.jit import Array
 from skywatch.cluster.registry import Registry
 from skywatch.formats.routes import Recipients
-from skywatch.live.delivery.excerpts import Excerpt, Part, Query
+from skywatch.live.delivery.excerpts import Excerpt, Part, Query, own_rows
 from skywatch.live.gateway.encoding import no_fix_objects, track_objects
 from skywatch.live.gateway.limits import limited
 from skywatch.live.gateway.verdict_json import VerdictJson
 
-BATCH_VERDICTS: Final = 8000
-"""Encoded in one turn of the event loop, in a few ms. A tick may take it past this.
-
-After a stall, seconds of work come at once, and every stream must still give signs of life."""
+Piece = tuple[bytes | memoryview, int]
+"""Some items of a JSON array, without its brackets, and how many they are."""
 
 
-class Share(NamedTuple):
-    """One operator's part of one tick. Each kind is a JSON array without its brackets."""
+class Tick:
+    """What the operators that were asked for are sent of one entry."""
 
-    number: int
-    issued: float
-    verdicts: bytes
-    late: bytes
-    lost: bytes
-    no_fix: bytes
-    tracks: bytes
+    def __init__(self, part: Part, operators: Container[str], points: list[bytes]) -> None:
+        """`points` are its tracks, as JSON."""
+        outcome, routes = part.outcome, part.routes
+        self.number, self.issued = part.number, outcome.issued
+        self.shares: dict[str, dict[int, Array | list[bytes]]] = {}
+        """By operator, and by rising place in `events.KINDS`: verdicts' rows, or other items."""
+        self._json, self._kept = VerdictJson(outcome), dict[object, tuple[Piece, int]]()
+        is_late = outcome.verdicts["late"]
+        any_late = is_late.any()
+        for name, rows in own_rows(routes.verdicts, operators).items():
+            if any_late and (late := is_late[rows]).any():
+                self._add(name, 0, rows[~late])
+                self._add(name, 1, rows[late])
+            else:
+                self._add(name, 0, rows)
+        lost = [b'"%06x"' % each for each in outcome.lost["aircraft"].tolist()]
+        no_fix = [*map(msgspec.json.encode, no_fix_objects(outcome))]
+        others = (lost, routes.lost), (no_fix, routes.no_fix), (points, routes.tracks)
+        for kind, (objects, recipients) in enumerate(others, 2):
+            self._add_objects(kind, objects, recipients, operators)
 
-    @property
-    def texts(self) -> tuple[bytes, ...]:
-        """In the order of `events.KINDS`."""
-        return self[2:]
+    def piece(self, operator: str, kind: int, skip: int, most_bytes: int, readers: int) -> Piece:
+        """What follows the first `skip` items: as many as fit, and at least one.
+
+        It is kept until `readers` streams have had it, so an operator's are spelled once.
+        """
+        key = operator, kind, skip, most_bytes
+        if kept := self._kept.pop(key, None):
+            piece, readers = kept
+        elif isinstance(items := self.shares[operator][kind][skip:], list):
+            count = max(bisect_right([*accumulate(len(e) + 1 for e in items)], most_bytes), 1)
+            piece = b",".join(items[:count]), count
+        else:
+            piece = self._json.piece(items, most_bytes)
+        if readers > 1:
+            self._kept[key] = piece, readers - 1
+        return piece
+
+    def _add(self, operator: str, kind: int, items: Array | list[bytes]) -> None:
+        if len(items):
+            self.shares.setdefault(operator, {})[kind] = items
+
+    def _add_objects(
+        self, kind: int, objects: list[bytes], recipients: Recipients, operators: Container[str]
+    ) -> None:
+        for name, rows in own_rows(recipients, operators).items():
+            self._add(name, kind, [objects[row] for row in rows.tolist()])
 
 
 class Page:
     def __init__(self, query: Query, excerpt: Excerpt) -> None:
         self.query, self.excerpt = query, excerpt
         self.last, self.watermark = excerpt.last, excerpt.watermark
-        self.shares: defaultdict[str, list[Share]] | None = defaultdict(list)  # None once dropped
+        self.ticks: list[Tick] | None = []  # None once dropped
+        self.readers: Mapping[str, int] = {}  # by operator, the streams that are expected
 
     def covers(self, operator: str, after: int) -> bool:
         """Whether it has all of that operator's rows from there to its end."""
         return self.query.operators.get(operator, self.last) <= after
 
 
-async def encode(pages: Sequence[Page], registry: Registry) -> None:
-    """Fill in their shares."""
-    for batch in _batches(pages):
-        parts = [limited(_asked_for(part, page.query), registry) for page, part in batch]
-        verdicts, first = VerdictJson([part.outcome for part in parts]), 0
-        points = iter(track_objects([part.outcome for part in parts]))
-        for (page, _), part in zip(batch, parts, strict=True):
-            assert page.shares is not None
-            own = verdicts.shares(part.routes.verdicts, first)
-            for name, share in _shares(part, own, [*islice(points, len(part.outcome.tracks))]):
-                page.shares[name].append(share)
-            first += len(part.outcome.verdicts)
-        await asyncio.sleep(0)
-
-
-def _asked_for(part: Part, query: Query) -> Part:
-    sent = part.routes.verdicts
-    if query.operators.keys() >= {*sent.operators}:
-        return part
-    own = {name: sent.rows[span] for name, span in sent.spans() if name in query.operators}
-    return replace(part, routes=replace(part.routes, verdicts=Recipients.each(own)))
-
-
-def _batches(pages: Sequence[Page]) -> Iterator[list[tuple[Page, Part]]]:
-    batch, verdicts = [], 0
+def share_out(pages: Sequence[Page], registry: Registry, readers: Mapping[str, int]) -> None:
+    """Fill in their ticks. Give many pages, since spelling track points has a fixed cost."""
+    points = iter(track_objects([part.outcome for p in pages for part in p.excerpt.parts]))
     for page in pages:
-        for part in page.excerpt.parts:
-            batch.append((page, part))
-            if (verdicts := verdicts + len(part.routes.verdicts.rows)) >= BATCH_VERDICTS:
-                yield batch
-                batch, verdicts = [], 0
-    if batch:
-        yield batch
-
-
-def _shares(
-    part: Part, verdicts: dict[str, tuple[bytes, bytes]], points: list[bytes]
-) -> Iterator[tuple[str, Share]]:
-    outcome, routes = part.outcome, part.routes
-    lost = _joined([b'"%06x"' % each for each in outcome.lost["aircraft"].tolist()], routes.lost)
-    no_fix = _joined([*map(msgspec.json.encode, no_fix_objects(outcome))], routes.no_fix)
-    tracks = _joined(points, routes.tracks)
-    for name in {*verdicts, *lost, *no_fix, *tracks}:
-        rest = lost.get(name, b""), no_fix.get(name, b""), tracks.get(name, b"")
-        yield name, Share(part.number, outcome.issued, *verdicts.get(name, (b"", b"")), *rest)
-
-
-def _joined(objects: list[bytes], recipients: Recipients) -> dict[str, bytes]:
-    sent = [objects[row] for row in recipients.rows.tolist()]
-    return {name: b",".join(sent[span]) for name, span in recipients.spans()}
+        page.readers, asked = readers, page.query.operators
+        page.ticks = [
+            Tick(limited(part, registry), asked, [*islice(points, len(part.outcome.tracks))])
+            for part in page.excerpt.parts
+        ]

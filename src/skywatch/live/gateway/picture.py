@@ -108,5 +108,5 @@ def _latest(outcomes: Sequence[Outcome], since: float) -> list[dict[str, Any]]:
     chosen[rows[newest]] = True
     ends = np.cumsum([len(outcome.verdicts) for outcome in outcomes], dtype=int)
     picks = zip(outcomes, map(np.flatnonzero, np.split(chosen, ends)), strict=False)
-    objects = VerdictJson([with_verdicts(each, own) for each, own in picks if len(own)])
-    return msgspec.json.decode(objects.array(), type=list[dict[str, Any]])
+    arrays = (VerdictJson(with_verdicts(each, own)).array() for each, own in picks if len(own))
+    return [row for each in arrays for row in msgspec.json.decode(each, type=list[dict[str, Any]])]

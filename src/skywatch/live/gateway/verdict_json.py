@@ -1,120 +1,92 @@
 """The rows of `verdict_table` as JSON, in compiled code. A test holds the two alike."""
 
-from collections.abc import Sequence
-from itertools import pairwise
-from typing import NamedTuple
+import math
+import sys
 
 import msgspec
 import numpy as np
 
-from skywatch.base.jit import Array, inner, jit, kernel
-from skywatch.base.records import join
+from skywatch.base.jit import Array, inner, kernel
 from skywatch.core.engine.callsigns import CHARACTERS, SHIFTS
 from skywatch.core.engine.judging.fingerprint.rivals import FINEST_KM
-from skywatch.core.engine.outcome import UNTOLD, VERDICT, Outcome, TimeBasis, Verdict, VerdictRow
-from skywatch.core.engine.tables import altitudes_ft, stated_km, stated_vertical_km
+from skywatch.core.engine.outcome import UNTOLD, Outcome, TimeBasis, Verdict, VerdictRow
+from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.intake.frames import frame_bytes
-from skywatch.formats.routes import Recipients
 from skywatch.live.gateway.spelling import put, put_decimal, put_hex, put_integer
 
-_ROW_BYTES, _ID_BYTES = 880, 21  # at most, besides a model's name
+_ROW_BYTES, _ID_BYTES = 880, 21  # at most, besides `issued` and a model's name
 _SPACE = ord(" ")
 
 
-class _Ticks(NamedTuple):
-    ends: Array  # of each one's rows
-    seconds: Array
-    texts: Array  # each one's `issued` and then its `model`, as JSON
-    cuts: Array
-
-
 class VerdictJson:
-    """Every row of these outcomes, in order. Give many, since a call has a fixed cost."""
+    """One tick's verdicts. Each is spelled only when it is sent, so its bytes are in the cache."""
 
-    def __init__(self, outcomes: Sequence[Outcome]) -> None:
-        rows = join([each.verdicts for each in outcomes], VERDICT)
-        used = join([each.receptions for each in outcomes], np.int64)
-        texts = [msgspec.json.encode(v) for o in outcomes for v in (float(o.issued), o.model)]
-        ticks = _Ticks(
-            np.cumsum([len(each.verdicts) for each in outcomes], dtype=np.int64),
-            np.array([each.issued for each in outcomes], np.int64),
-            np.frombuffer(b"".join(texts), np.uint8),
-            np.cumsum([0, *map(len, texts)]),
+    def __init__(self, outcome: Outcome) -> None:
+        rows = np.ascontiguousarray(outcome.verdicts)
+        issued, model = map(msgspec.json.encode, (float(outcome.issued), outcome.model))
+        self._count, self._row_bytes = len(rows), _ROW_BYTES + len(issued) + len(model)
+        self._longest = self._row_bytes + _ID_BYTES * int(rows["used"].max(initial=0))
+        self._tick = (
+            rows,
+            np.ascontiguousarray(outcome.receptions),
+            rows["used"].cumsum(dtype=np.int64),
+            frame_bytes(rows["head"], rows["body"]),
+            np.frombuffer(issued, np.uint8),
+            np.frombuffer(model, np.uint8),
+            int(outcome.issued),
         )
-        room = len(rows) * (_ROW_BYTES + max(map(len, texts), default=0)) + len(used) * _ID_BYTES
-        self._text, self._cuts = np.empty(room, np.uint8), np.zeros(len(rows) + 1, np.int64)
-        self._late = np.array(rows["late"])
-        derived = (
-            stated_km(rows["resolution_km"]),
-            stated_vertical_km(rows),
-            altitudes_ft(rows["body"]),
-        )
-        frames = frame_bytes(rows["head"], rows["body"])
-        _write(self._text, self._cuts, rows, used, ticks, frames, *derived)
+
+    def piece(self, rows: Array, most_bytes: int) -> tuple[memoryview, int]:
+        """Returns the first of these rows as an array without its brackets, and how many they are.
+
+        They are those that surely fit, and at least one if any is given.
+        """
+        room = min(most_bytes, len(rows) * self._longest)
+        out = np.empty(max(room, self._longest), np.uint8)
+        size, count = _write(out, room - self._row_bytes, rows, *self._tick)
+        return out.data[: max(size - 1, 0)], count
 
     def array(self) -> bytes:
-        return b"[%b]" % self._text[: self._cuts[-1]][:-1].tobytes()
-
-    def shares(self, recipients: Recipients, first: int) -> dict[str, tuple[bytes, bytes]]:
-        """Each operator's verdicts and its late ones, as arrays without their brackets.
-
-        The recipients' rows count from `first`.
-        """
-        rows, starts = recipients.rows.astype(np.int64) + first, np.array(recipients.starts)
-        text, cuts = _gather(self._text, self._cuts, self._late, rows, starts)
-        view = text.data
-        pieces = (bytes(view[start:end][:-1]) for start, end in pairwise(cuts.tolist()))
-        return {name: (next(pieces), next(pieces)) for name in recipients.operators}
-
-
-@jit
-def _gather(
-    text: Array, cuts: Array, late: Array, rows: Array, starts: Array
-) -> tuple[Array, Array]:
-    size = at = 0
-    for row in rows:
-        size += cuts[row + 1] - cuts[row]
-    out, ends = np.empty(size, np.uint8), np.zeros(2 * len(starts) - 1, np.int64)
-    for piece in range(len(ends) - 1):
-        for row in rows[starts[piece // 2] : starts[piece // 2 + 1]]:
-            if late[row] == piece % 2:
-                at = put(out, at, text[cuts[row] : cuts[row + 1]])
-        ends[piece + 1] = at
-    return out, ends
+        every, _ = self.piece(np.arange(self._count, dtype="u4"), sys.maxsize)
+        return b"".join([b"[", every, b"]"])
 
 
 @kernel
 def _write(
     out: Array,
-    cuts: Array,
+    room: int,
+    picked: Array,
     rows: Array,
     used: Array,
-    ticks: _Ticks,
+    ends: Array,
     frames: Array,
-    resolutions_km: Array,
-    verticals_km: Array,
-    altitudes_ft: Array,
-) -> None:
-    """Each object ends with a comma."""
-    at = tick = first = 0
-    for index, row in enumerate(rows):
-        while index == ticks.ends[tick]:
-            tick += 1
-        aircraft, own = frames[index, 1:4], ticks.cuts[2 * tick :]
-        at = _put_names(out, at, row, aircraft, ticks.seconds[tick])
-        at = _put_finding(out, at, row.verdict, resolutions_km[index], verticals_km[index])
+    issued: Array,
+    model: Array,
+    second: int,
+) -> tuple[int, int]:
+    """Returns the bytes and the rows written. Each object ends with a comma.
+
+    `room` leaves out what a row takes besides its ids.
+    """
+    at = 0
+    for count, index in enumerate(picked):
+        row, aircraft = rows[index], frames[index, 1:4]
+        if count and at + row.used * _ID_BYTES > room:
+            return at, count
+        at = _put_finding(out, _put_names(out, at, row, aircraft, second), row)
         at = put_hex(out, put(out, at, b',"frame":"'), frames[index])
         at = _put_time(out, at, row)
-        at = put(out, put(out, at, b',"issued":'), ticks.texts[own[0] : own[1]])
+        at = put(out, put(out, at, b',"issued":'), issued)
         at = put_decimal(out, put(out, at, b',"lat":'), row.lat, 6)
         at = put_decimal(out, put(out, at, b',"lon":'), row.lon, 6)
-        at = put(out, put(out, at, b',"model":'), ticks.texts[own[1] : own[2]])
-        at = _put_receptions(out, at, used[first : first + row.used])
+        at = put(out, put(out, at, b',"model":'), model)
+        at = _put_receptions(out, at, used[ends[index] - row.used : ends[index]])
         at = _put_incident(out, at, row, aircraft)
         at = _put_callsign(out, put(out, at, b',"callsign":'), row.callsign)
-        at = put_decimal(out, put(out, at, b',"altitude_ft":'), altitudes_ft[index], 0)
+        altitude_ft = cpr.altitude_m(np.int64(row.body).item()) / cpr.FOOT_M
+        at = put_decimal(out, put(out, at, b',"altitude_ft":'), altitude_ft, 0)
         at = put(out, at, b',"outvoted":true},' if row.outvoted else b',"outvoted":false},')
-        cuts[index + 1], first = at, first + row.used
+    return at, len(picked)
 
 
 @inner
@@ -133,9 +105,15 @@ def _put_names(out: Array, at: int, row: VerdictRow, aircraft: Array, second: in
 
 
 @inner
-def _put_finding(
-    out: Array, at: int, verdict: int, resolution_km: float, vertical_km: float
-) -> int:
+def _stated_km(km: float) -> float:
+    return float(np.ceil(np.float64(km) * 100) / 100)
+
+
+@inner
+def _put_finding(out: Array, at: int, row: VerdictRow) -> int:
+    verdict, resolution_km = row.verdict, _stated_km(row.resolution_km)
+    is_checked = row.vertical_resolution_km > 0 and not np.isnan(resolution_km)
+    vertical_km = _stated_km(row.vertical_resolution_km) if is_checked else math.nan
     name = b'"suspect"' if verdict == Verdict.SUSPECT.value else b'"insufficient_coverage"'
     at = put(
         out, put(out, at, b',"verdict":'), b'"clean"' if verdict == Verdict.CLEAN.value else name

@@ -3,56 +3,32 @@
 import asyncio
 import math
 import sys
-from collections import deque
-from collections.abc import Iterator
-from typing import Any, NamedTuple
 
 import msgspec
 
 from skywatch.base import edition
 from skywatch.live.delivery.excerpts import DELAYED_S, Watermark
-from skywatch.live.gateway.events import DATA_BYTES, KINDS, Begun, Place, event, pieces
-from skywatch.live.gateway.feed import Feed
-from skywatch.live.gateway.pages import Page, Share
+from skywatch.live.gateway.events import DATA_BYTES, KINDS, Begun, Place, event, event_head
+from skywatch.live.gateway.feed import Feed, Follower
+from skywatch.live.gateway.pages import Page, Tick
 
 _STATUS_S = 0.05  # the least time between statuses, while a backlog is sent
 _STATUS_BYTES = 32 << 10
 _POLL_BYTES = 256 << 10
-"""A poll ends with the tick that takes it past this, so that its bytes stay in the cache."""
+"""A poll ends with the event that takes it past this, so that its bytes stay in the cache.
 
-
-class _Reached(NamedTuple):
-    """The end of a page."""
-
-    number: int
-    watermark: Watermark
+That also bounds the work of one stream's turn, so that all give signs of life after a stall."""
+_UNBEGUN = Begun()
 
 
 class _Cursor:
-    """What one shard has for this client. It holds no other operator's rows."""
+    """How far one shard has got for this client. Of the feed's pages it holds none."""
 
     def __init__(self, watermark: Watermark) -> None:
-        self.unsent: deque[Share | _Reached] = deque()
+        self.page: Page | None = None  # from the backlog, and being sent
         self.wanted: asyncio.Future[Page] | None = None  # from the backlog
         self.watermark = watermark  # of what has been sent
         self.successors = 0
-        self.pages_seen = -1  # the ring's `added`, when it last had no more to give
-
-
-class _Draft:
-    """The event that is being filled."""
-
-    def __init__(self) -> None:
-        self.kind, self.size = 0, 0
-        self._parts: list[bytes] = []
-
-    def add(self, kind: int, piece: bytes) -> None:
-        self._parts += b",", piece
-        self.kind, self.size = kind, self.size + 1 + len(piece)
-
-    def finish(self, place: Place) -> bytes:
-        parts, self._parts, self.size = self._parts[1:], [], 0
-        return event(KINDS[self.kind], place.id(), b"[", *parts, b"]") if parts else b""
 
 
 class VerdictStream:
@@ -63,8 +39,13 @@ class VerdictStream:
         self._status_due, self._delayed = -math.inf, False
         self._since_status = 0  # bytes
         self._behind_s = 0.0
-        self._next_shard = 0  # to send from
-        feed.following[place] = operator
+        self._shard = 0  # to send from next
+        self._room = 0  # bytes, in this poll
+        self._events: list[bytes | memoryview] = []  # this poll's, in parts
+        self._draft: list[bytes | memoryview] = []  # the data of the event that is being filled
+        self._draft_kind = self._draft_bytes = 0
+        self._news = asyncio.Event()
+        feed.following[place] = Follower(operator, self._news)
 
     def close(self) -> None:
         del self._feed.following[self.place]
@@ -78,118 +59,125 @@ class VerdictStream:
         They will wait `behind_s` on their way. Raises `Trimmed` if the log no longer holds what
         comes next.
         """
-        self._behind_s = behind_s
-        for shard, cursor in enumerate(self._cursors):
-            if not cursor.unsent:
-                self._refill(shard, cursor)
+        self._behind_s, self._room = behind_s, _POLL_BYTES
+        self._news.clear()
         if self.place.since and self._least().issued >= self.place.since:
             self.place.since = 0.0
-        events = b"".join(self._among_statuses(self._events()))
+        self._send_pages()
+        self._finish_event()
+        if self._feed.now() >= self._status_due:
+            self._events.append(self._status())
         if all(cursor.successors for cursor in self._cursors):
             shards, watermark = self._cursors[0].successors, self._least()
             self.place.position = self.place.position.successor(shards)
-            self._cursors = [_Cursor(watermark) for _ in range(shards)]
-        return events
+            self._cursors, self._shard = [_Cursor(watermark) for _ in range(shards)], 0
+        events, self._events = self._events, []
+        return b"".join(events)
 
     def stalled(self) -> bytes:
         return self._status(in_doubt=True)
 
     async def pause(self) -> None:
         """Until the next poll."""
-        if any(cursor.unsent for cursor in self._cursors):
-            await asyncio.sleep(0)
-        else:
-            wanted = (cursor.wanted for cursor in self._cursors if cursor.wanted)
-            news: list[asyncio.Future[Any]] = [self._feed.round_ended, *wanted]
-            await asyncio.wait(news, return_when=asyncio.FIRST_COMPLETED)
+        await (asyncio.sleep(0) if self._room <= 0 else self._news.wait())
 
-    def _refill(self, shard: int, cursor: _Cursor) -> None:
-        if cursor.successors or (cursor.wanted and not cursor.wanted.done()):
-            return
-        feed, position = self._feed, self.place.position
-        number = position.numbers[shard]
-        if wanted := cursor.wanted:
-            cursor.wanted, page = None, wanted.result()
-            number = self._take(cursor, page, number)
-            if page.watermark.successors:
-                return
-        if position.generation > feed.generation:
-            return
-        if position.generation == feed.generation:
-            if (ring := feed.rings[shard]).added == cursor.pages_seen:
-                return
-            if (pages := ring.after(self._operator, number)) is not None:
-                cursor.pages_seen = ring.added
-                for page in pages:
-                    number = self._take(cursor, page, number)
-                return
-        cursor.wanted = feed.backlog(position.generation, shard).page(self._operator, number)
+    def _send_pages(self) -> None:
+        """The shards take turns, a page each, until none has any more or there is no room."""
+        cursors, numbers, level = self._cursors, self.place.position.numbers, 0
+        while level < len(cursors):
+            cursor = cursors[shard := self._shard]
+            page = self._next_page(shard, cursor)
+            if page and page.last > numbers[shard]:
+                assert page.ticks is not None
+                for tick in page.ticks:
+                    if tick.number > numbers[shard] and not self._send_tick(shard, tick, page):
+                        return
+                self.place.advance(shard, page.last)
+                level = -1
+            if page:
+                cursor.watermark, cursor.successors = page.watermark, page.watermark.successors
+            cursor.page, self._shard, level = None, (shard + 1) % len(cursors), level + 1
 
-    def _take(self, cursor: _Cursor, page: Page, after: int) -> int:
-        if page.last > after:
-            assert page.shares is not None
-            shares = page.shares.get(self._operator, ())
-            cursor.unsent += (s for s in shares if s.number > after and s.issued >= self._since)
-        cursor.unsent.append(_Reached(page.last, page.watermark))
-        return max(page.last, after)
+    def _next_page(self, shard: int, cursor: _Cursor) -> Page | None:
+        """While one from the backlog is sent, the next is being read."""
+        if cursor.page or cursor.successors or (cursor.wanted and not cursor.wanted.done()):
+            return cursor.page
+        number = self.place.position.numbers[shard]
+        if not cursor.wanted:
+            return self._from_feed(shard, cursor, number)
+        wanted, cursor.wanted = cursor.wanted, None
+        cursor.page = page = wanted.result()
+        if not page.watermark.successors:
+            self._from_feed(shard, cursor, max(page.last, number))
+        return page
 
-    def _events(self) -> Iterator[bytes]:
-        """Many ticks share an event, until it is full or a tick has another kind to send."""
-        draft = _Draft()
-        arrives, room = self._feed.now() + self._behind_s, _POLL_BYTES
-        for _ in self._cursors:
-            shard = self._next_shard % len(self._cursors)
-            cursor, self._next_shard = self._cursors[shard], shard + 1
-            while cursor.unsent and (room > 0 or isinstance(cursor.unsent[0], _Reached)):
-                item = cursor.unsent.popleft()
-                if isinstance(item, _Reached):
-                    self.place.advance(shard, item.number)
-                    cursor.watermark, cursor.successors = item.watermark, item.watermark.successors
-                    continue
-                self._feed.sent_after_s.append(arrives - item.issued)
-                yield from self._share(shard, item, draft)
-                room -= sum(map(len, item.texts))
-            if room <= 0:
-                break
-        yield draft.finish(self.place)
+    def _from_feed(self, shard: int, cursor: _Cursor, number: int) -> Page | None:
+        """What follows that entry. If the feed has left that behind, the backlog is asked."""
+        feed, generation = self._feed, self.place.position.generation
+        if generation > feed.generation:
+            return None
+        if generation == feed.generation:
+            ring = feed.rings[shard]
+            if (page := ring.after(self._operator, number)) or number >= ring.last:
+                return page
+        cursor.wanted = feed.backlog(generation, shard).page(self._operator, number)
+        cursor.wanted.add_done_callback(lambda _: self._news.set())
+        return None
 
-    def _share(self, shard: int, share: Share, draft: _Draft) -> Iterator[bytes]:
-        """The place always counts all that is in the draft, and no more."""
-        place = self.place
-        place.advance(shard, share.number - 1)
-        begun = place.begun.get(shard, Begun())
+    def _send_tick(self, shard: int, tick: Tick, page: Page) -> bool:
+        """Returns whether all of it fitted. The place counts what is in the draft, and no more."""
+        place, operator = self.place, self._operator
+        if tick.issued < self._since or not (share := tick.shares.get(operator)):
+            return True
+        place.advance(shard, tick.number - 1)
+        begun, readers = place.begun.get(shard, _UNBEGUN), page.readers.get(operator, 1)
         # A gateway of an earlier edition refuses an id from inside one kind of a tick.
         most_bytes = DATA_BYTES if edition.in_force >= 3 else sys.maxsize
-        for kind, text in enumerate(share.texts):
-            if not text or kind < begun.kinds:
+        for kind, items in share.items():
+            if kind < begun.kinds:
                 continue
-            for piece, items in pieces(text, begun.items * (kind == begun.kinds), most_bytes):
-                if draft.size and (draft.kind != kind or draft.size + len(piece) > DATA_BYTES):
-                    yield draft.finish(place)
-                draft.add(kind, piece)
-                place.begun[shard] = Begun(kind, items) if items else Begun(kind + 1)
-        place.advance(shard, share.number)
+            sent = begun.items if kind == begun.kinds else 0
+            while sent < len(items):
+                if self._room <= 0:
+                    return False
+                piece, count = tick.piece(operator, kind, sent, most_bytes, readers)
+                self._add(kind, piece)
+                sent += count
+                place.begun[shard] = Begun(kind, sent) if sent < len(items) else Begun(kind + 1)
+        place.advance(shard, tick.number)
+        self._feed.sent_after_s.append(self._feed.now() + self._behind_s - tick.issued)
+        return True
 
-    def _among_statuses(self, events: Iterator[bytes]) -> Iterator[bytes]:
+    def _add(self, kind: int, piece: bytes | memoryview) -> None:
+        """Many ticks share an event, until it is full or a tick has another kind to send."""
+        size = len(piece) + 1
+        if self._draft_kind != kind or self._draft_bytes + size > DATA_BYTES:
+            self._finish_event()
+        self._draft += b",", piece
+        self._draft_kind, self._draft_bytes = kind, self._draft_bytes + size
+        self._room -= size
+
+    def _finish_event(self) -> None:
         """A backlog is written faster than it travels, so its statuses are spaced by bytes."""
-        for each in events:
-            yield each
-            self._since_status += len(each)
-            if self._delayed and self._since_status > _STATUS_BYTES:
-                yield self._status()
-        if self._feed.now() >= self._status_due:
-            yield self._status()
+        if not (draft := self._draft):
+            return
+        draft[0] = event_head(KINDS[self._draft_kind], self.place.id()) + b"["
+        self._events += *draft, b"]\n\n"
+        self._since_status += self._draft_bytes
+        self._draft, self._draft_bytes = [], 0
+        if self._delayed and self._since_status > _STATUS_BYTES:
+            self._events.append(self._status())
 
     def _least(self) -> Watermark:
         """What holds for every shard, of what has been sent."""
-        reached = [cursor.watermark for cursor in self._cursors]
-        return Watermark(
-            now=min(each.now for each in reached),
-            issued=min(each.issued for each in reached),
-            partial=any(each.partial for each in reached),
-            successors=0,
-            overdue=any(each.overdue for each in reached),
-        )
+        now = issued = math.inf
+        partial = overdue = False
+        for cursor in self._cursors:
+            each = cursor.watermark
+            now = each.now if each.now < now else now
+            issued = each.issued if each.issued < issued else issued
+            partial, overdue = partial or each.partial, overdue or each.overdue
+        return Watermark(now, issued, partial, 0, overdue)
 
     def _status(self, *, in_doubt: bool = False) -> bytes:
         """Counts from what this client has been sent, which may be less than the gateway has."""
