@@ -1,11 +1,13 @@
 """Bulky reads take no more of the network than they need, and none of the servers' routes."""
 
 import asyncio
+from contextlib import aclosing
+from types import SimpleNamespace
 
 import pytest
 
 from skywatch.storage.log import Store
-from tests.storage.log.fake import FakeLane, simulate
+from tests.storage.log.fake import FakeLane, now, simulate
 
 ENTRY = bytes(100_000)
 
@@ -88,3 +90,70 @@ async def test_an_answer_comes_from_the_answerers_own_server_while_it_runs(serve
         servers.kill("b")
         assert await ask_until_answered(asker) == ENTRY
         answering.cancel()
+
+
+def count_downloads(monkeypatch):
+    fetch, sizes = FakeLane.fetch, []
+
+    async def counted(lane, replica, start, limit):
+        found = await fetch(lane, replica, start, limit)
+        sizes.extend(len(raw) for _, raw in found or ())
+        return found
+
+    monkeypatch.setattr(FakeLane, "fetch", counted)
+    return sizes
+
+
+@pytest.mark.parametrize("size", [100_000, 2_500_000], ids=["one part", "three parts"])
+def test_getting_one_entry_in_ten_downloads_little_else(size, monkeypatch):
+    async def scenario(world):
+        writer = await (await world.store("b").log("bulk")).take_over()
+        log = await world.store().log("bulk")
+        sizes = count_downloads(monkeypatch)
+        for _ in range(20):
+            for _ in range(10):
+                await writer.append(bytes(size))
+            assert len((await log.get(writer.last - 3)).data) == size
+        assert sum(sizes) < 1.3 * 20 * size
+
+    simulate(scenario, 0)
+
+
+def test_only_a_follower_listens_for_new_records_and_only_while_it_follows(monkeypatch):
+    listening = set()
+
+    async def listen(lane):
+        listening.add(lane)
+
+    async def scenario(world):
+        log = await world.store().log("bulk")
+        writer = await log.take_over()
+        for _ in range(5):
+            await writer.append(b"tick")
+        async for _ in log.read(1, 5):
+            await asyncio.sleep(1)
+        assert not listening
+        async with aclosing(log.follow(5)) as entries:
+            await anext(entries)
+            await asyncio.sleep(1)
+            assert listening
+        assert not listening
+
+    monkeypatch.setattr(FakeLane, "listen", listen)
+    monkeypatch.setattr(FakeLane, "stop_listening", lambda lane: listening.discard(lane))
+    simulate(scenario, 0)
+
+
+@pytest.mark.parametrize("is_far", [False, True])
+def test_only_what_comes_from_another_data_centre_is_rationed(is_far, monkeypatch):
+    async def scenario(world):
+        log = await world.store().log("bulk")
+        writer = await log.take_over()
+        for _ in range(100):
+            await writer.append(ENTRY)
+        began, ration = now(), SimpleNamespace(take=lambda size: asyncio.sleep(size / 1e6))
+        assert len([entry async for entry in log.read(1, 100, far=ration)]) == 100
+        assert 9 < now() - began < 11 if is_far else now() - began < 1
+
+    monkeypatch.setattr(FakeLane, "is_far", lambda *_: is_far)
+    simulate(scenario, 0)

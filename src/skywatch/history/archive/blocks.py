@@ -23,13 +23,18 @@ async def earliest_after(
     before: Segment, archived: int, catalogue: Catalogue, sources: Sources
 ) -> float:
     """For the entry that follows. If a manifest is out of reach, the block may hold any time."""
+
+    async def earliest_in(number: int) -> float:
+        parts = (await sources.manifest(await catalogue.get(number))).parts
+        timed = (part for part in parts if part.times or part.files.keys() & OTHER_FRAMES)
+        return min((min(part.times_of_all or [-math.inf]) for part in timed), default=math.inf)
+
     times = [before.earliest if before.number % BLOCK else math.inf]
     try:
         async with asyncio.timeout(_PATIENCE_S):
-            for number in range(before.archived + 1, archived + 1):
-                for part in (await sources.manifest(await catalogue.get(number))).parts:
-                    if part.times or part.files.keys() & OTHER_FRAMES:
-                        times.append(min(part.times_of_all or [-math.inf]))
+            if times[0] > -math.inf:
+                numbers = range(before.archived + 1, archived + 1)
+                times += await asyncio.gather(*map(earliest_in, numbers))
     except (TimeoutError, SkywatchError):
         return -math.inf
     return min(times)

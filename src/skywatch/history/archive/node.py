@@ -22,6 +22,7 @@ from skywatch.history.archive import transfer
 from skywatch.history.archive.backlog import REPORT_S, Backlog
 from skywatch.history.archive.blocks import earliest_after
 from skywatch.history.archive.catalogue import Catalogue, Segment
+from skywatch.history.archive.facts import Facts
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.mirror import Mirror
 from skywatch.history.archive.placement import COPIES
@@ -38,6 +39,7 @@ LATE_S: Final = 300.0
 MOST_PENDING: Final = 64
 
 _YIELD_S: Final = 0.5  # for each archiver ahead in line, whose report may be on its way
+_TRIM_REST_S: Final = 10.0
 _SECONDS = Summary("skywatch_archiving_seconds", "Time spent on new segments", ["step"])
 
 
@@ -100,11 +102,12 @@ class Archiver:
             await backlog.news()
 
     async def _plan(self) -> None:
-        node, backlog, looked = self._node, self._backlog, 0.0
+        node, backlog, looked, span_s = self._node, self._backlog, 0.0, SEGMENT_S
+        facts = Facts(node.store)
         while True:
             before, now = backlog.newest, node.now()
             since = before.through if before.through <= now else 0.0  # the clock was set back
-            start = max(since, looked) + SEGMENT_S
+            start = max(since + span_s, looked + SEGMENT_S)
             if place := backlog.place():  # only once the first in line has let it slip
                 start = max(start, before.due + place * STAND_IN_S, before.time + STAND_IN_S)
             known = before.generation <= node.newest_layout.generation
@@ -113,13 +116,16 @@ class Archiver:
                 continue
             from skywatch.history.archive.planning import Planner
 
-            planner = Planner(node.store, node.newest_layout, before)
+            planner, archived = Planner(facts, node.newest_layout, before), backlog.archived
             looked = now
             with contextlib.suppress(Conflict, Trimmed):  # another archiver was first
-                if segment := await planner.plan(now, node.name, backlog.archived):
-                    sources, catalogue = self._mirror.for_new, self._catalogue
-                    earliest = await earliest_after(before, segment.archived, catalogue, sources)
-                    await catalogue.add(replace(segment, earliest=earliest))
+                segment, earliest = await asyncio.gather(
+                    planner.plan(now, node.name, archived),
+                    earliest_after(before, archived, self._catalogue, self._mirror.for_new),
+                )
+                span_s = min(planner.filled_s, SEGMENT_S)
+                if segment:
+                    await self._catalogue.add(replace(segment, earliest=earliest))
                     looked = 0.0
                     while backlog.newest.number < segment.number:
                         await backlog.news()
@@ -216,5 +222,7 @@ class Archiver:
             if archived.number > trimmed and self._backlog.newest.author == node.name:
                 from skywatch.history.archive.trimming import trim
 
-                await trim(node.store, node.newest_layout, self._catalogue, archived, floors)
+                layout, listed = node.newest_layout, self._backlog.newest
+                await trim(node.store, layout, self._catalogue, archived, listed, floors)
                 trimmed = archived.number
+                await asyncio.sleep(_TRIM_REST_S)

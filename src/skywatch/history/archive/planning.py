@@ -5,16 +5,18 @@ a verdict is never archived ahead of what replays it, which retention relies on.
 """
 
 import asyncio
+import math
 from typing import Final, NamedTuple
 
 from skywatch.cluster import logs
 from skywatch.cluster.config import Layout
+from skywatch.cluster.logs import Shard
 from skywatch.formats.receptions import decode_header
 from skywatch.formats.tick import Progress, decode_progress
 from skywatch.history.archive.catalogue import Segment, name_for
-from skywatch.history.archive.trimming import entry_of, needed_by, shards_of
+from skywatch.history.archive.facts import Facts
+from skywatch.history.archive.trimming import needed_by, shards_of
 from skywatch.history.models.versions import decode_stamp
-from skywatch.storage.log import Store
 
 MOST_RECEPTIONS: Final = 20_000_000
 MOST_TICKS: Final = 6000
@@ -43,15 +45,20 @@ class _Reach(NamedTuple):
 class Planner:
     """Plans one segment. Raises Trimmed if other archivers have gone on meanwhile."""
 
-    def __init__(self, store: Store, layout: Layout, before: Segment) -> None:
-        self._store, self._layout, self._before = store, layout, before
+    def __init__(self, facts: Facts, layout: Layout, before: Segment) -> None:
+        self._facts, self._layout, self._before = facts, layout, before
+        self.filled_s = math.inf  # how long the traffic that it planned took to fill a segment
         self._shards = shards_of(layout, before.generation)
 
     async def plan(self, now: float, author: str, archived: int) -> Segment | None:
         """None if there is too little to be worth a segment's files yet."""
         before, shards = self._before, self._shards
-        lasts = await asyncio.gather(*(self._last(shard.log) for shard in shards))
-        reach = await self._bounded(lasts)
+        most = min(before.most_ticks or MOST_TICKS, MOST_TICKS)
+        *lasts, alerts = await asyncio.gather(
+            *(self._last(shard.log, most + 1) for shard in shards),
+            self._last(logs.ALERTS, _MOST_ALERT_STEPS),
+        )
+        reach = await self._bounded(lasts, most)
         unfinished = [
             progress.issued
             for shard, progress, last in zip(shards, reach.progress, lasts, strict=True)
@@ -64,16 +71,20 @@ class Planner:
         )
         if not (unfinished or sealed or worth_it or not before.time <= now < before.due):
             return None
-        needed = await needed_by(self._store, self._layout, shards, reach.progress)
+        needed, model_ends = await asyncio.gather(
+            needed_by(self._facts, self._layout, shards, reach.progress), self._model_ends(reach)
+        )
         anchor = bool(needed) and now >= before.anchored + ANCHOR_S
         # Or the first verdicts after a stop would replay from up to ten minutes before it.
         anchors_before = now >= before.time + ANCHOR_S and all(
             shard.checkpoints in before.needed for shard in shards
         )
         checkpoints = await self._checkpoints(reach, anchor, anchors_before)
-        ends = reach.ends | await self._other_ends(reach)
+        ends = reach.ends | model_ends | {logs.ALERTS: alerts}
         through = min([now, *unfinished])
         span_s = through - before.through if before.number else 0.0
+        if reach.receptions and span_s > 0:
+            self.filled_s = span_s * MOST_RECEPTIONS / reach.receptions
         return Segment(
             number=before.number + 1,
             name=name_for(before.number + 1, now),
@@ -93,9 +104,8 @@ class Planner:
             most_ticks=reach.most_ticks,
         )
 
-    async def _bounded(self, lasts: list[int]) -> _Reach:
+    async def _bounded(self, lasts: list[int], most: int) -> _Reach:
         """As far as fits. Each try reads a large entry of every log, so the first is a guess."""
-        most = min(self._before.most_ticks or MOST_TICKS, MOST_TICKS)
         starts = [self._end(shard.log) for shard in self._shards]
         ticks = [min(last - start, most) for start, last in zip(starts, lasts, strict=True)]
         while True:
@@ -123,25 +133,23 @@ class Planner:
 
     async def _ids(self, name: str, end: int) -> range:
         if (first := self._before.next_ids.get(name)) is None:
-            first = decode_header(await entry_of(self._store, name, self._end(name) + 1)).first_id
-        last = decode_header(await entry_of(self._store, name, end))
+            first = (await self._facts.of(decode_header, name, self._end(name) + 1)).first_id
+        last = await self._facts.of(decode_header, name, end)
         return range(first, last.first_id + last.count)
 
-    async def _other_ends(self, reach: _Reach) -> dict[str, int]:
-        alerts = min(await self._last(logs.ALERTS), self._end(logs.ALERTS) + _MOST_ALERT_STEPS)
+    async def _model_ends(self, reach: _Reach) -> dict[str, int]:
         calibration = max((each.calibration for each in reach.progress if each), default=0)
         if calibration <= self._end(logs.CALIBRATION):
-            return {logs.ALERTS: alerts}
-        stamp = decode_stamp(await entry_of(self._store, logs.CALIBRATION, calibration))
-        cells = max(stamp.cells, self._end(logs.CELLS))
-        return {logs.ALERTS: alerts, logs.CALIBRATION: calibration, logs.CELLS: cells}
+            return {}
+        stamp = await self._facts.of(decode_stamp, logs.CALIBRATION, calibration)
+        return {logs.CALIBRATION: calibration, logs.CELLS: max(stamp.cells, self._end(logs.CELLS))}
 
     async def _checkpoints(
         self, reach: _Reach, anchor: bool, anchors_before: bool
     ) -> dict[str, list[int]]:
         """Those that make an anchor, and any that a replay could not run up to."""
-        kept = {}
-        for shard, progress in zip(self._shards, reach.progress, strict=True):
+
+        async def kept(shard: Shard, progress: Progress | None) -> tuple[str, list[int]]:
             numbers = {progress.checkpoint.number} if anchor and progress else set()
             numbers |= {self._before.needed[shard.checkpoints]} if anchors_before else set()
             while progress:
@@ -150,15 +158,18 @@ class Planner:
                 if bookmark.tick <= self._end(shard.log):
                     break  # earlier ones were named by earlier ticks
                 progress = await self._progress(shard.log, bookmark.tick)
-            if new := sorted(n for n in numbers if n > self._end(shard.checkpoints)):
-                kept[shard.checkpoints] = new
-        return kept
+            return shard.checkpoints, sorted(n for n in numbers if n > self._end(shard.checkpoints))
+
+        found = await asyncio.gather(*map(kept, self._shards, reach.progress))
+        return {name: numbers for name, numbers in found if numbers}
 
     async def _progress(self, name: str, number: int) -> Progress | None:
-        return decode_progress(await entry_of(self._store, name, number)) if number else None
+        return await self._facts.of(decode_progress, name, number) if number else None
 
-    async def _last(self, name: str) -> int:
-        return max(await (await self._store.log(name)).last_hint(), self._end(name))
+    async def _last(self, name: str, most: int) -> int:
+        """The log's last entry, or the one that is that many into the segment."""
+        log, end = await self._facts.store.log(name), self._end(name)
+        return max(await log.reached(end + most), end)
 
     def _end(self, name: str) -> int:
         return self._before.ends.get(name, 0)

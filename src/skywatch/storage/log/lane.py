@@ -1,10 +1,13 @@
 """A lane: one replicated sequence of records, and all that the protocol asks of the servers."""
 
 import asyncio
+import math
 from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Coroutine, Iterator
 from contextlib import suppress
 from functools import partial
+from itertools import count
 from typing import Any, Final, NamedTuple
 
 from skywatch.base.errors import FormatError
@@ -14,6 +17,7 @@ from skywatch.storage.log.hedging import first_answer
 from skywatch.storage.log.records import Record, decode
 
 _READ_S: Final = 0.1
+_LANDMARKS: Final = 64
 
 
 class Placed(NamedTuple):
@@ -42,6 +46,9 @@ class Lane(ABC):
         self.leader = ""  # the machine, when a writer last looked
         self.read_to = 0, 0
         """An entry's number, and a position up to which no record is of a later entry."""
+        self.floor = 1  # the highest that any record has shown
+        self.followers = 0
+        self._landmarks = deque[Placed](maxlen=_LANDMARKS)  # lately read, and without their data
         self._grown = asyncio.Event()
 
     @property
@@ -90,6 +97,13 @@ class Lane(ABC):
     async def listen(self) -> None:
         """From now on, try to call `announce` for each new record."""
 
+    def stop_listening(self) -> None:  # noqa: B027
+        """Every notice costs the servers a message for each process that listens."""
+
+    def is_far(self, replica: str) -> bool:
+        """Whether it is in another data centre."""
+        return False
+
     @abstractmethod
     def report_damage(self, replica: str) -> None:
         """One replica lacks a record that another holds, or returned a corrupt one."""
@@ -100,7 +114,8 @@ class Lane(ABC):
             self._grown.set()
 
     async def wait_beyond(self, position: int, timeout_s: float) -> None:
-        await self.listen()
+        if self.followers:
+            await self.listen()
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while self.known <= position:
@@ -118,7 +133,37 @@ class Lane(ABC):
                 self.announce(position)
             except FormatError:
                 self.report_damage(replica)
+        if found:
+            self._note(found[-1])
         return found
+
+    def _note(self, placed: Placed) -> None:
+        self.floor = max(self.floor, placed.record.floor)
+        if not self._landmarks or self._landmarks[-1].position != placed.position:
+            self._landmarks.append(Placed(placed.position, placed.record._replace(data=b"")))
+
+    def has_shown(self, number: int) -> bool:
+        """Whether a record that was read lately proves that entry committed."""
+        return any(mark.record.end.number >= number for mark in self._landmarks)
+
+    def guess(self, number: int) -> int | None:
+        """Where that entry begins, if those near it are alike and all on this lane."""
+        if not self._landmarks:
+            return None
+        below, above = self._around(number)
+        marks = [mark for mark in (above, below) if mark and mark.position]
+        position, record = min(marks, key=lambda mark: abs(mark.record.number - number))
+        if record.number < number:
+            position += record.parts - record.part + (number - record.number - 1) * record.parts
+        else:
+            position -= record.part + record.is_fence + (record.number - number) * record.parts
+        return max(min(position, above.position if above else position), below.position + 1)
+
+    def _around(self, number: int) -> tuple[Placed, Placed | None]:
+        """The nearest landmarks before that entry, and from it on."""
+        below = (mark for mark in self._landmarks if mark.record.number < number)
+        above = (mark for mark in self._landmarks if mark.record.number >= number)
+        return max(below, default=START), min(above, default=None)
 
     async def find(self, start: int | None, beyond: int = 0) -> Placed | None:
         """What the nearest replica that has got beyond that position holds at `start`."""
@@ -129,19 +174,25 @@ class Lane(ABC):
 
         return await first_answer(map(ask, self.replicas()), self.stagger_s)
 
-    async def tail(self) -> Placed:
-        """The last record of the furthest replica within reach. Waits for one to answer."""
+    async def tail(self, enough: float = math.inf) -> Placed:
+        """The last record of the furthest replica within reach. Waits for one to answer.
+
+        The nearest one's will do if it has entry `enough`.
+        """
         pauses = backoff(0.02, 0.5)
         ask_last = partial(self.read, start=None, limit=1)
         while (found := await first_answer(map(ask_last, self.replicas()), self.stagger_s)) is None:
             await asyncio.sleep(next(pauses))
         tail = found[0] if found else START
+        if tail.record.end.number >= enough:
+            return tail
 
         async def further(replica: str) -> Placed | None:
             # Asking for what follows costs no transfer when, as usual, nothing does.
-            if await self.read(replica, tail.position + 1, 1):
-                return max(await ask_last(replica) or [], default=None)
-            return None
+            following = await self.read(replica, tail.position + 1, 1)
+            if following and following[0].position < self.known:
+                following += await ask_last(replica) or []
+            return max(following or [], default=None)
 
         return max([tail, *filter(None, await asyncio.gather(*map(further, self.replicas())))])
 
@@ -169,19 +220,21 @@ class Lane(ABC):
         """The position of the last record that comes before entry `number`, or an earlier one."""
         if tail.record.number < number:
             return tail.position
-        low, high, seen, guessing = 0, tail.position, tail, True
-        while high - low > 1:
-            # Most lanes hold one record for each entry, so a guess tends to hit at once.
-            probe = seen.position + number - seen.record.number - (seen.record.number >= number)
-            if not (guessing and low < probe < high):
-                probe = (low + high) // 2
-            guessing = not guessing
+        self._note(tail)
+        low, above = self._around(number)
+        high = (above or tail).position
+        for turn in count():
+            if high - low.position <= 1 or low.record.end.number == number - 1 > 0:
+                break
+            probe = (self.guess(number) or 0) - 1
+            if turn % 3 == 2 or not low.position < probe < high:
+                probe = (low.position + high) // 2
             seen = await self.find(probe) or tail
             if seen.record.number < number:
-                low = seen.position
+                low = seen
             else:
                 high = probe
-        return low
+        return low.position
 
     async def fence(self, epoch: int = 0, floor: int = 0) -> Placed:
         """Append a fence, however long it takes. It has the lane's epoch if that is higher."""
@@ -190,7 +243,8 @@ class Lane(ABC):
         while True:
             fence = head.record.fence(epoch, floor)
             if await self.append(head.position, fence.encode()):
-                return Placed(head.position + 1, fence)
+                self._note(placed := Placed(head.position + 1, fence))
+                return placed
             if newer := await self.find(None, beyond=head.position):
                 head, pauses = newer, backoff(0.005, 0.2)
             else:

@@ -8,8 +8,9 @@ import secrets
 from collections.abc import AsyncGenerator, AsyncIterable, Callable, Sequence
 from contextlib import aclosing, suppress
 
+from skywatch.storage.log.hedging import abandon
 from skywatch.storage.log.lane import Lane, Placed, backoff
-from skywatch.storage.log.reader import Entry, Reader, Trimmed
+from skywatch.storage.log.reader import Entry, Ration, Reader, Trimmed
 from skywatch.storage.log.records import Record
 from skywatch.storage.log.writer import Fenced, Writer, depose
 
@@ -30,9 +31,12 @@ class Readable:
         """Every entry from `first` on, without end. Raises Trimmed if the next one is gone."""
         return Reader(self.name, self._lanes, first, None).entries()
 
-    def read(self, first: int, last: int) -> AsyncGenerator[Entry, None]:
-        """Like `follow`, up to and including `last`."""
-        return Reader(self.name, self._lanes, first, last).entries()
+    def read(self, first: int, last: int, far: Ration | None = None) -> AsyncGenerator[Entry, None]:
+        """Like `follow`, up to and including `last`, but slower to notice a new entry.
+
+        What comes from other data centres is taken from the ration `far`.
+        """
+        return Reader(self.name, self._lanes, first, last, far).entries()
 
     async def get(self, number: int) -> Entry:
         if number < 1:
@@ -52,6 +56,19 @@ class Readable:
         """The number of a committed entry: the last one that a replica within reach holds."""
         return max(tail.record.end.number for tail in await self._tails())
 
+    async def reached(self, number: int) -> int:
+        """The lesser of that and `last_hint`. It asks no more replicas than it must."""
+        if any(lane.has_shown(number) for lane in self._lanes):
+            return number
+        asking, last = [asyncio.create_task(lane.tail(number)) for lane in self._lanes], 0
+        try:
+            for tail in asyncio.as_completed(asking):
+                if (last := max(last, (await tail).record.end.number)) >= number:
+                    return number
+        finally:
+            abandon(asking)
+        return last
+
     async def first(self) -> int:
         """The first entry not trimmed, as far as the replicas within reach know."""
         return max(tail.record.floor for tail in await self._tails())
@@ -65,7 +82,7 @@ class Readable:
 
     async def trim(self, before: int) -> None:
         """Drop the entries before this one. The last entry always stays."""
-        floor = min(before, await self.last_hint())
+        floor = await self.reached(before)
         # Readers must be able to tell a trim from damage, so it is announced on every lane first.
         fences = await asyncio.gather(*(lane.fence(floor=floor) for lane in self._lanes))
         for lane, fence in zip(self._lanes, fences, strict=True):

@@ -6,9 +6,10 @@ it wait, or ask another, but cannot make it skip.
 
 import asyncio
 import itertools
+import math
 from collections import deque
 from collections.abc import AsyncGenerator, Sequence
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, Protocol
 
 from skywatch.base.errors import FormatError, SkywatchError
 from skywatch.storage.log.hedging import first_answer
@@ -17,6 +18,7 @@ from skywatch.storage.log.records import Record
 
 _BATCH_RECORDS: Final = 256  # the lane also limits a batch's bytes
 _NEAR_ENTRIES: Final = 2
+_GUESSES: Final = 3
 _RANGE_BATCH_BYTES: Final = 1 << 20
 _RANGE_BYTES_PER_S: Final = 1e6  # a replica is not passed over while it may be this fast
 _BACKLOG_RECORDS, _BACKLOG_STAGGER_S = 20, 1.0
@@ -31,6 +33,11 @@ class Entry(NamedTuple):
     epoch: int  # its writer's
 
 
+class Ration(Protocol):
+    async def take(self, size: int) -> None:
+        """Wait until that many more bytes may have been fetched."""
+
+
 class Trimmed(SkywatchError):
     def __init__(self, name: str, number: int, first: int) -> None:
         super().__init__(f"entry {number} of {name} has been trimmed; the first is now {first}")
@@ -40,13 +47,21 @@ class Trimmed(SkywatchError):
 class Reader:
     """Holds one batch for each lane, and the entry being put together."""
 
-    def __init__(self, name: str, lanes: Sequence[Lane], first: int, last: int | None) -> None:
+    def __init__(
+        self,
+        name: str,
+        lanes: Sequence[Lane],
+        first: int,
+        last: int | None,
+        far: Ration | None = None,
+    ) -> None:
+        self._far, self._far_bytes = far, 0
         self._name = name
         self._last = last
         self._number = max(first, 1)  # of the entry wanted next
         self._parts: list[Record] = []
         self._parent: int | None = None
-        self._floor = 1
+        self._floor = max(lane.floor for lane in lanes)
         self._batches: dict[Lane, deque[Record]] = {lane: deque() for lane in lanes}
         self._emptied = {lane: asyncio.Event() for lane in lanes}
         self._news = asyncio.Event()
@@ -55,6 +70,8 @@ class Reader:
         pumps = [asyncio.create_task(self._pump(lane)) for lane in self._batches]
         for pump in pumps:
             pump.add_done_callback(lambda _: self._news.set())
+        for lane in (followed := self._batches if self._last is None else ()):
+            lane.followers += 1
         try:
             while self._last is None or self._number <= self._last:
                 if self._number < self._floor:
@@ -71,6 +88,10 @@ class Reader:
         finally:
             for pump in pumps:
                 pump.cancel()
+            for lane in followed:
+                lane.followers -= 1
+                if not lane.followers:
+                    lane.stop_listening()
 
     def _take(self) -> Record | None:
         """The next record of the log, if a lane has brought it."""
@@ -103,7 +124,7 @@ class Reader:
 
     async def _pump(self, lane: Lane) -> None:
         """Keep one lane's batch filled."""
-        position, limit, stagger_s = await self._start(lane), 1, 0.0
+        (position, begun), limit, stagger_s = await self._start(lane), 1, 0.0
         idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
         waited_s, polls = 0.0, itertools.count()
         while True:
@@ -112,12 +133,17 @@ class Reader:
             replicas = lane.replicas()
             if waited_s == _POLL_S[-1] and lane.known <= position and replicas:
                 replicas = [replicas[next(polls) % len(replicas)]]  # an idle lane's, in turn
-            if run := await self._fetch(lane, replicas, position, limit, patience_s):
-                position, latest = run[-1]
+            if run := begun or await self._fetch(lane, replicas, position, limit, patience_s):
+                (position, latest), begun = run[-1], []
                 lane.read_to = latest.number, position
                 limit, stagger_s = self._next_batch(min(4 * limit, _BATCH_RECORDS), latest)
                 idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
                 await self._hand_over(lane, run)
+                if self._last is not None and latest.end.number >= self._last:
+                    return
+                if self._far and (owed := self._far_bytes):
+                    self._far_bytes = 0
+                    await self._far.take(owed)
                 if latest.number < self._number - _BATCH_RECORDS and lane.known > position:
                     position = max(position, await self._seek(lane))  # an earlier one was cut short
             elif lane.known > position:
@@ -139,18 +165,40 @@ class Reader:
         limit = max(min(limit, left, _RANGE_BATCH_BYTES // size), 1)
         return limit, limit * size / _RANGE_BYTES_PER_S
 
-    async def _start(self, lane: Lane) -> int:
-        """Seeking downloads several entries, so a read that follows the last one starts there."""
-        before = self._number - 1
-        if lane.read_to[1] and before - _NEAR_ENTRIES <= lane.read_to[0] <= before:
-            position = lane.read_to[1]
-        else:
-            position = await self._seek(lane)
-        lane.read_to = self._number - 1, position  # the other lane may have moved that on
-        return position
+    async def _start(self, lane: Lane) -> tuple[int, list[Placed]]:
+        """A position to read on from, and the record after it if that had to be fetched.
 
-    async def _seek(self, lane: Lane) -> int:
-        tail = await lane.tail()
+        Every look at a lane downloads a record. So a read that follows the last one starts there,
+        and any other first tries where its entry should be.
+        """
+        number = self._number
+        if lane.read_to[1] and number - 1 - _NEAR_ENTRIES <= lane.read_to[0] < number:
+            position = lane.read_to[1]
+        elif found := await self._hit(lane, number):
+            return found.position - 1, [found]
+        else:
+            position = await self._seek(lane, number)
+        lane.read_to = self._number - 1, position  # the other lane may have moved that on
+        return position, []
+
+    async def _hit(self, lane: Lane, number: int) -> Placed | None:
+        if not lane.guess(number):
+            self._floor = max(self._floor, (await lane.tail(number)).record.floor)
+            self._news.set()
+        tried = set[int]()
+        while len(tried) < _GUESSES and (guess := lane.guess(number)) and guess not in tried:
+            tried.add(guess)
+            if not (found := await lane.find(guess)):
+                break
+            if not found.record.is_fence and (found.record.number, found.record.part) == (
+                number,
+                0,
+            ):
+                return found
+        return None
+
+    async def _seek(self, lane: Lane, enough: float = math.inf) -> int:
+        tail = await lane.tail(enough)
         self._floor = max(self._floor, tail.record.floor)
         self._news.set()
         return await lane.seek(self._number, tail)
@@ -171,6 +219,8 @@ class Reader:
 
         async def ask(replica: str) -> list[Placed] | None:
             found = await lane.read(replica, position + 1, limit)
+            if self._far and found and lane.is_far(replica):
+                self._far_bytes += sum(len(placed.record.data) for placed in found)
             run: list[Placed] = []
             for placed in found or []:
                 follows = placed.position == (run[-1].position if run else position) + 1

@@ -230,6 +230,14 @@ class NatsLane(Lane):
             self._listening = True
             await self._links.subscribe(self._on_notice, self._notices, servers=2)
 
+    def stop_listening(self) -> None:
+        if self._listening:
+            self._listening = False
+            self._links.unsubscribe(self._on_notice)
+
+    def is_far(self, replica: str) -> bool:
+        return replica in self._links.all and self._links.all[replica].distance_s > 0
+
     def report_damage(self, replica: str) -> None:
         if replica in self._reports and not self._reports[replica].done():
             return
