@@ -1,9 +1,10 @@
 """Cores that one ingest node takes for its share of a scenario, with six other frames a position.
 
-    python -m benchmarks.ingest [SCENARIO [NODES [ROUTE [ENTRY_S]]]]
+    python -m benchmarks.ingest [SCENARIO [NODES [ROUTE [ENTRY_S [SHARDS]]]]]
 
 The node is the real one, on simulated storage, and its feeders are another process. With the route
-`twice`, it is given twice its share. It commits every `ENTRY_S`, as in a cluster of that size.
+`twice`, two nodes share the process and one node's receivers, so together they do one node's work.
+It commits every `ENTRY_S` for so many `SHARDS`, as in a cluster of that size.
 """
 
 import asyncio
@@ -17,11 +18,14 @@ from dataclasses import replace
 from typing import Any
 from unittest import mock
 
+import numpy as np
 import uvloop
 
+from skywatch.base.records import join
 from skywatch.cluster.config import Layout
 from skywatch.cluster.registry import Change, Receiver, uuid_digest
 from skywatch.core.intake import passes
+from skywatch.formats.receptions import decode_batch
 from skywatch.live.ingest import node
 from skywatch.live.ingest.batching import parser
 from skywatch.live.ingest.connections import direct
@@ -55,47 +59,55 @@ def time_stage(owner: Any, name: str) -> None:
     setattr(owner, name, timed)
 
 
-def send(scenario: Scenario, part: tuple[int, int], address: str, route: Route) -> None:
-    for _ in feed(Simulation(scenario, part=part), [address], route=route):
+def send(scenario: Scenario, part: tuple[int, int], addresses: list[str], route: Route) -> None:
+    for _ in feed(Simulation(scenario, part=part), addresses, route=route):
         pass
 
 
 async def measure(scenario: Scenario, nodes: int, route: Route) -> None:
-    rig, uuids = Rig(), Simulation(scenario).uuids
+    rig, uuids = Rig(nodes=2 if route is Route.TWICE else 1), Simulation(scenario).uuids
     rows = (Receiver(str(row), 0, 0, 0, uuid_digest(uuid)) for row, uuid in enumerate(uuids))
     rig.registry.apply(Change(receivers=dict(enumerate(rows))))
-    address = f"127.0.0.1:{rig.specs[0].ports['relay' if route is Route.RELAY else 'feed']}"
-    parts, route = (2, Route.ONCE) if route is Route.TWICE else (1, route)
+    port = "relay" if route is Route.RELAY else "feed"
+    addresses = [f"127.0.0.1:{spec.ports[port]}" for spec in rig.specs]
     start = multiprocessing.get_context("spawn").Process
+
+    def entries() -> list[list[bytes]]:
+        return [rig.world.entries(f"receptions-{spec.index}") for spec in rig.specs]
+
     async with rig:
-        senders = [
-            start(target=send, args=(scenario, (i, nodes), address, route)) for i in range(parts)
-        ]
-        for sender in senders:
-            sender.start()
+        (sender := start(target=send, args=(scenario, (0, nodes), addresses, route))).start()
         await until(rig.headers, 300)
         await asyncio.sleep(WARM_S)
         for owner, names in STAGES.items():
             for name in names:
                 time_stage(owner, name)
-        before, began = len(rig.headers()), time.process_time()
+        print(f"measuring process {os.getpid()}", flush=True)
+        before, began = entries(), time.process_time()
         await asyncio.sleep(RUN_S)
         cores = (time.process_time() - began) / RUN_S
-        count = sum(header.count for header in rig.headers()[before:])
-        size = sum(map(len, rig.world.entries("receptions-0")[before:]))
-        for sender in senders:
-            sender.terminate()
+        new = [each for old, log in zip(before, entries(), strict=True) for each in log[len(old) :]]
+        sender.terminate()
+    copies = join([decode_batch(each).receptions for each in new])
+    count = len(np.unique(copies[["receiver", "clock", "head", "body"]]))
     print(
-        f"{cores:.3f} cores, {count / RUN_S:,.0f} receptions/s, {size / count:.1f} bytes each"
+        f"{cores:.3f} cores, {count / RUN_S:,.0f} receptions/s, each recorded"
+        f" {len(copies) / count:.2f} times in {sum(map(len, new)) / count:.1f} bytes"
         f" (load {os.getloadavg()[0]:.0f})"
     )
     print("ms a second:", *(f"{name} {ns / 1e6 / RUN_S:.0f}" for name, ns in SPENT_NS.items()))
 
 
-def main(name: str = "peak", nodes: str = "3", route: str = "once", entry_s: str = "0.2") -> None:
+def main(
+    name: str = "peak",
+    nodes: str = "3",
+    route: str = "once",
+    entry_s: str = "0.2",
+    shards: str = "3",
+) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     scenario = replace(SCENARIOS[name], other_frames=6, duration_s=120)
-    with mock.patch.object(Layout, "tick_s", float(entry_s)):
+    with mock.patch.multiple(Layout, tick_s=float(entry_s), shards=int(shards)):
         uvloop.run(measure(scenario, int(nodes), Route(route)))
 
 

@@ -24,4 +24,6 @@ The greatest age of a copy that was in neither the log nor the disk, in the test
 A late connection's copy waited up to 0.8 s from its reading, which may be a tick after it arrived. That left no time to commit, so the tick now counts towards its wait.
 A parcel with a copy that has waited over 0.5 s now goes to the disk at once. What those writes cost a large cluster is not measured.
 
+[Spares](../spares.md) have since replaced these waits by one deadline. On seeds 200 to 299 of the simulation of whole nodes, no copy was only in memory for over 0.80 s.
+
 Test: tests/live/ingest/test_second_copies.py. It used to lose receptions that were 1.2 s old. It also cuts the node off.

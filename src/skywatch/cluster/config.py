@@ -27,7 +27,7 @@ AUTHORITY_KEY: Final = "ca-key.pem"
 LOCK_FILE: Final = "run/lock"  # held by whatever runs the folder's nodes
 LODGERS: Final = "lodgers"  # in a machine's folder, the folder of theirs
 LOOPBACK: Final = "127.0.0.1"
-_TICKS_S: Final = ((16, 0.2), (200, 0.4), (math.inf, 0.6))
+_TICKS_S: Final = ((16, 0.2), (math.inf, 0.4))
 
 Port = Literal["client", "route", "feed", "relay", "api"]
 
@@ -145,6 +145,7 @@ class Layout(msgspec.Struct, frozen=True):
 
         Each tick, every log sends every shard a message, and every shard sends every gateway one.
         In a large cluster those cost more than the receptions in them, so it ticks less often.
+        With longer ticks still, ingest could not wait for receipts: see journal/spares.md.
         """
         pairs = len(self.with_role(Role.INGEST)) * self.shards
         return next(tick_s for most, tick_s in _TICKS_S if pairs <= most)

@@ -1,8 +1,8 @@
 import numpy as np
+from skywatch.live.ingest.recording.deduplication import LONGEST_WAIT_S
 
 from skywatch.core.engine.engine import Engine
 from skywatch.core.intake.records import TICK_S, empty_batch
-from skywatch.live.ingest.recording.deduplication import LONGEST_WAIT_S
 from tests.core.engine.stage import T0, Stage, cruise
 
 

@@ -41,7 +41,7 @@ from tests.storage.log.virtual import Process
 from tests.support.cluster import uuid_of
 
 RECEIVERS = 6
-ENTRY_S = 0.2, 0.2, 0.4, 0.6  # by seed. Large clusters have the longer ones.
+ENTRY_S = 0.2, 0.2, 0.4, 0.6  # by seed. Large clusters have 0.4, and had 0.6 in release 0.5.
 NODE_FAULTS = "crash", "stop", "freeze", "disk"
 FAULTS = *NODE_FAULTS, "cut", "one way", "server", "no majority", "no server", "slow"
 _WAKING_S = 3.2  # a node that was frozen asks who may feed, and for its receipts, before it reads
@@ -124,6 +124,7 @@ class Cluster:
         self.writes = defaultdict(list)  # by receiver and serial: each life that took it, and when
         self.kept = {}  # by the same: when a disk or a log first had it
         self.story = []
+        self.is_uneven = False  # each connection stalls, redials and lacks frames, by itself
         self._harmed = set()
 
     async def enrol(self, *rows):
@@ -203,10 +204,18 @@ class Cluster:
         """One of a receiver's connections. It tries each node in turn, from the `first`."""
         radio, heard, link, dialled = random.Random(f"{row} {rate}"), self.began, None, 0.0
         nodes = (each % len(self.specs) for each in count(first))
+        line = random.Random(self.random.random()) if self.is_uneven else None
+        lacks = line.choice([0, 0.01, 0.1]) if line else 0
         for serial in count():
             if (heard := heard + radio.expovariate(rate)) > ends:
                 break
             await asyncio.sleep(heard + path_s - now())
+            if line and line.random() < 0.1 / rate:
+                await asyncio.sleep(line.choice([0.3, 1, 5]) * line.random())
+            if line and link and line.random() < 0.03 / rate:
+                link = link.socket.close()
+            if line and line.random() < lacks:
+                continue
             if not link and now() > dialled + 0.5:
                 link, dialled = self.dial(row, next(nodes)), now()
             if link and not self.write(link, row, serial, heard):

@@ -47,10 +47,10 @@ from skywatch.live.ingest.jobs import Jobs
 from skywatch.live.ingest.peers import reports as peers
 from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.peers.gossip import Gossip
-from skywatch.live.ingest.recording.deduplication import Deduplicator
+from skywatch.live.ingest.recording import spares
 from skywatch.live.ingest.recording.holding import Holding
 from skywatch.live.ingest.recording.parcels import LostError
-from skywatch.live.ingest.recording.receipts import RECEIPT, receipts_for
+from skywatch.live.ingest.recording.receipts import receipts_for
 from skywatch.live.ingest.recording.recorder import Outlet, Recorder
 from skywatch.live.ingest.stance import (
     SLOW_TICKS,
@@ -94,9 +94,8 @@ def warm() -> None:
         batcher.intake.take(frames, time)
     receptions = np.zeros(1, RECEPTION)
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
-    receipts_for(receptions, np.zeros(1, bool))
-    (deduplicator := Deduplicator()).hear(np.zeros(1, RECEIPT))
-    deduplicator.sift(batch, 1.0, TICK_S, None)
+    receipts_for(receptions, np.zeros(1, bool), np.zeros(0))
+    spares.warm()
 
 
 class _Taken(NamedTuple):
@@ -140,15 +139,14 @@ class _Ingest:
         outlet, last = Outlet(self._commit, self._publish_watermark), taken.last if taken else None
         self._recorder = Recorder(outlet, last, holding, node.newest_layout.tick_s, node.now())
         self._recorder.stands_in = not node.spec.ports
-        self._deduplicator = self._recorder.deduplicator
-        self._courier = Courier(
-            node.store.bus, node.spec.index, self._deduplicator, self._machine_of
-        )
+        self._spares = self._recorder.spares
+        self._courier = Courier(node.store.bus, node.spec.index, self._spares, self._machine_of)
         self._lease, self._tenure = Lease(node, lambda: -math.inf), Tenure(node)
         self._jobs = Jobs(self._note_failure)
         self._failure: BaseException | None = None
         self._told_at, self._read_errors = math.inf, 0
         self._swept_at, self._sweep_s = uptime(), 0.0
+        self._read_all_at = 0.0  # the last tick at which no feed was resting
         (unknown := self._batcher.unknown).load(node.data_dir)
         unknown.now = node.now()
         unknown.registry_is_current &= taken is not None
@@ -307,6 +305,7 @@ class _Ingest:
         self._record(sweep, ended, through)
         self._revocations.forget_before(min(ended, self._recorder.oldest) - LIVE_S)
         if resting is None:
+            self._read_all_at = through
             self._sweep_s += 0.2 * (min(ended - began, TICK_S) - self._sweep_s)
 
     async def _tell(self, reports: Inbox, orders: Orders) -> None:
@@ -403,10 +402,11 @@ class _Ingest:
         )
         # A relay is acknowledged by this tick's parcels, so its copies must be in them.
         relays = np.array([each.sender for each in sweep.changed if each.relay], np.int64)
-        batch = self._deduplicator.sift(
-            batch, through, layout.tick_s, None if self._stance.is_stopping else relays
-        )
-        parcels = self._recorder.add(batch, through, awaited.on_beast or awaited.in_spools)
+        may_wait = self._recorder.disk_is_sound and not self._stance.is_stopping
+        tick = spares.Tick(through, layout.tick_s, self._read_all_at)
+        batch, overdue = self._spares.sift(batch, tick, relays if may_wait else None)
+        more_to_come = awaited.on_beast or awaited.in_spools
+        parcels = self._recorder.add(batch, through, more_to_come, overdue)
         self._feeders.close(each for each in self._batcher.dropped if not each.closed)
         for connection in sweep.changed:
             if connection.relay and isinstance(row := connection.sender, int):
@@ -452,7 +452,7 @@ class _Ingest:
 
     def _obey(self, orders: Orders) -> None:
         feeders, ports, leavers = self._feeders, self._ports, orders.leavers
-        self._recorder.in_order, self._deduplicator.is_well = orders.in_order, orders.may_lead
+        self._recorder.in_order, self._spares.is_well = orders.in_order, orders.may_lead
         if self._holding.done():
             self._holding = self._jobs.start(self._recorder.hold_while_slow())
         if orders.holds_all:

@@ -16,7 +16,6 @@ from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.records import join
 from skywatch.live.ingest.peers.reports import Report
-from skywatch.live.ingest.recording.deduplication import Deduplicator
 from skywatch.live.ingest.recording.receipts import (
     FIRST,
     KEPT_MINUTES,
@@ -26,6 +25,7 @@ from skywatch.live.ingest.recording.receipts import (
     UNWELL,
     receipts_for,
 )
+from skywatch.live.ingest.recording.spares import Spares
 from skywatch.storage.log import Bus
 
 _SUBJECTS: Final = {RECEIPT: "dated-receipts.{}", UNDATED_RECEIPT: "receipts.{}"}
@@ -43,14 +43,9 @@ class _Delivery(NamedTuple):
 
 class Courier:
     def __init__(
-        self, bus: Bus, ingest: int, deduplicator: Deduplicator, machine_of: Callable[[int], str]
+        self, bus: Bus, ingest: int, spares: Spares, machine_of: Callable[[int], str]
     ) -> None:
-        self._bus, self._ingest, self._deduplicator, self._machine_of = (
-            bus,
-            ingest,
-            deduplicator,
-            machine_of,
-        )
+        self._bus, self._ingest, self._spares, self._machine_of = bus, ingest, spares, machine_of
         self._others: Array = np.zeros(0, np.int16)  # by receiver: the other node that it feeds
         self._unsent: dict[int, deque[tuple[float, Array]]] = {}  # by node, with when each was made
         self._deliveries = asyncio.TaskGroup()
@@ -69,7 +64,7 @@ class Courier:
         async with self._bus.subscribe(subject) as inbox:
             async for message in inbox:
                 sender, receipts, has_more = unpack(_FORMAT, message.data, _Delivery)
-                self._deduplicator.hear(require_fields(receipts, RECEIPT))
+                self._spares.hear(require_fields(receipts, RECEIPT))
                 (self._owing.add if has_more else self._owing.discard)(sender)
                 self._heard.set()
                 if not self._bus.slow:  # or more would come over a link that is full
@@ -99,10 +94,10 @@ class Courier:
         """Call it only once these receptions are committed."""
         if not (shared := self._others != _NOBODY).any():
             return
-        receipts = receipts_for(self._deduplicator.without_twins(recorded), shared)
+        receipts = receipts_for(recorded, shared, self._spares.missed)
         nodes = self._others[receipts["receiver"]]
         leads = (nodes > self._ingest) == (receipts["receiver"] % 2 == 1)
-        receipts["rank"] = np.where(leads, FIRST, SECOND) if self._deduplicator.is_well else UNWELL
+        receipts["rank"] = np.where(leads, FIRST, SECOND) if self._spares.is_well else UNWELL
         now = asyncio.get_running_loop().time()
         for node in np.flatnonzero(np.bincount(nodes)).tolist():
             if node not in self._unsent:

@@ -22,7 +22,7 @@ import numpy as np
 from skywatch.base.jit import Array
 from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
-from skywatch.live.ingest.recording.deduplication import Deduplicator
+from skywatch.live.ingest.recording.spares import Overdue, Spares
 
 FRESH_S: Final = 2.0
 """A parcel that has waited longer no longer goes first."""
@@ -37,9 +37,6 @@ OLD_RECEPTIONS: Final = 7_000
 SIFTED_RECEPTIONS: Final = 400_000
 """More of a backlog, after each entry. It takes about a tenth of a second."""
 HOLD_AFTER_S: Final = 0.3
-URGENT_S: Final = 0.5
-"""A copy that waited for a receipt is held this long after it was read, even between ticks. It may
-have been in its socket for two ticks, and a crash may cost only a second."""
 KEPT_IN_MEMORY: Final = 1_000_000
 """Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
 PARTING_BYTES: Final = 8 << 20
@@ -47,6 +44,8 @@ PARTING_BYTES: Final = 8 << 20
 EXPOSED_TICKS: Final = 5
 """A crash may cost a feeder only its last second. So if the disk refuses a parcel that the log has
 not taken by then, the node is full."""
+REFUSED_TICKS: Final = 150
+"""For which a disk that has refused a parcel is not relied on."""
 HUNG_TICKS: Final = 25
 """So it is if the log and the disk are both this far behind, though neither has refused."""
 MOST_WAITING: Final = 80_000_000
@@ -70,7 +69,7 @@ class Parcel:
     backlog: bool = False
     held: bool = False
     sifted: bool = False
-    urgent: bool = False
+    hold_at: float = math.inf  # a tick, if that may be sooner than its own time suggests
     tick: int = 0  # at which it was added; these stand still in a freeze
 
     @classmethod
@@ -116,7 +115,7 @@ class Parcels:
         self.is_held_back, self._ticks_held_back = False, 0
         self.stands_in = False  # for a lost machine, whose disk has the parcels that this one lacks
         self.shards = 1
-        self.deduplicator = Deduplicator()
+        self.spares = Spares()
         self.pace = 1.0  # of a backlog, as far as the shards have time for it
         self.holds_all = False  # without giving the log a moment to take it
         self.disk_refuses = False
@@ -128,6 +127,7 @@ class Parcels:
         self._more_to_come = False
         self._is_stuck = False  # its clock is behind its log, so nothing seems to age
         self._ticks = self._next = 0
+        self._refused = -REFUSED_TICKS  # the last tick at which the disk did
         self._unoffered: int | None = None  # while it has yet to see its log: its own first parcel
         self._on_disk: list[int] = []
         self._waiting: dict[int, Parcel] = {}
@@ -182,8 +182,10 @@ class Parcels:
         self._last, self.through = last, max(self.through, last.through)
         self._next = max(self._next, next_parcel(last))
 
-    def add(self, batch: Batch, through: float, more_to_come: bool) -> range:
-        """Take a tick's batch. Returns the numbers of its parcels.
+    def add(
+        self, batch: Batch, through: float, more_to_come: bool, overdue: Overdue | None = None
+    ) -> range:
+        """Take a tick's batch, after what is `overdue` of spares. Returns its parcels' numbers.
 
         With `more_to_come`, older receptions may not have been read yet.
         """
@@ -191,16 +193,23 @@ class Parcels:
         before = self.through
         self._is_stuck = through <= before
         self.through, self._more_to_come = max(through, self.through), more_to_come
-        for part, backlog in _parcels_of(batch):
-            parcel = self._waiting[self._next] = Parcel.of(self.through, part, backlog=backlog)
-            parcel.tick = self._ticks
-            self._next += 1
+        if overdue:
+            self._add(empty_batch()._replace(receptions=overdue.copies), overdue.hold_at)
+        self._add(batch, math.inf)
+        if self.disk_refuses:
+            self._refused = self._ticks
         self._ticks += 1
         if self._is_stuck or not self.every_s or self._period_of(through) > self._period_of(before):
             self.is_entry_due = True
         if self.ticks_behind or self.is_entry_due:
             self.ticks_behind += 1
         return range(first, self._next)
+
+    def _add(self, batch: Batch, hold_at: float) -> None:
+        for part, backlog in _parcels_of(batch):
+            parcel = self._waiting[self._next] = Parcel.of(self.through, part, backlog=backlog)
+            parcel.tick, parcel.hold_at = self._ticks, hold_at
+            self._next += 1
 
     def with_receiver(self, parcels: range, receiver: int) -> Sequence[int]:
         """Those of a tick that has just been added which may have that receiver's receptions."""
@@ -281,6 +290,11 @@ class Parcels:
         return bool(self._waiting) or self._more_to_come or self._last.backlog
 
     @property
+    def disk_is_sound(self) -> bool:
+        """Whether spares may wait, since it will take them if need be."""
+        return self._ticks - self._refused >= REFUSED_TICKS and self.disk_room >= PARTING_BYTES
+
+    @property
     def uses_disk(self) -> bool:
         return bool(self._on_disk)
 
@@ -289,21 +303,12 @@ class Parcels:
         is_prompt = self.ticks_behind <= _PROMPT_TICKS
         since = self.through - max(HOLD_AFTER_S, is_prompt * self.every_s - 0.01)
         since = math.inf if self.holds_all or (self._is_stuck and not is_prompt) else since
+        now = self.through + _HALF_TICK_S
         return [
             (number, parcel)
             for number, parcel in self._waiting.items()
-            if not parcel.held and (parcel.backlog or parcel.urgent or parcel.time < since)
+            if not parcel.held and (parcel.backlog or parcel.time < since or parcel.hold_at < now)
         ]
-
-    @property
-    def urgent_in_s(self) -> float | None:
-        """When to call `note_urgent` for the last tick's parcels, if any copy waited."""
-        waited_s = self.deduplicator.waited_s
-        return max(URGENT_S - waited_s, 0.0) if waited_s > _HALF_TICK_S else None
-
-    def note_urgent(self, numbers: range) -> None:
-        for number in self._waiting.keys() & numbers:
-            self._waiting[number].urgent = True
 
     def note_held(self, number: int) -> None:
         self._on_disk.append(number)
@@ -373,7 +378,7 @@ class Parcels:
     def to_sift(self) -> dict[int, Parcel]:
         """A run may go on in the next parcels, so what is left is sifted again with those."""
         self._sifting_from = math.inf
-        if self.is_held_back or not self.deduplicator.has_receipts:
+        if self.is_held_back or not self.spares.has_receipts:
             return {}
         old, chosen = self._old(), {}
         left = sum(each.count for each in old.values() if each.sifted)
@@ -388,7 +393,7 @@ class Parcels:
         """Drops what other nodes have recorded from these, which `to_sift` chose."""
         old = self._old()
         before = [batch.receptions for batch in batches.values()]
-        after = self.deduplicator.sift_backlog(before)
+        after = self.spares.sift_backlog(before)
         if 4 * sum(map(len, after)) < 3 * sum(map(len, before)) and len(batches) < len(old):
             self._sifting_from = min((n for n in batches if not old[n].sifted), default=math.inf)
         for (number, batch), receptions in zip(batches.items(), after, strict=True):
@@ -414,7 +419,7 @@ class Parcels:
         that wait, or were dropped."""
         uptimes = batch.uptimes
         newest = np.zeros(int(uptimes["receiver"].max(initial=0)) + 1)
-        newest[uptimes["receiver"]] = self.deduplicator.dropped_until(uptimes)
+        newest[uptimes["receiver"]] = self.spares.dropped_until(uptimes)
         earliest = uptimes["since"].min(initial=math.inf)
         for parcel in (each for each in waiting if each.time > earliest):
             rows = parcel.receivers[parcel.receivers < len(newest)]

@@ -3,15 +3,15 @@
 A receiver's connections all carry one stream. A *receipt* names the receptions of one read by the
 key of the first, their number, and the sum of their keys. It is made only after their commit, so
 whoever finds the same run in its own connection may drop it, but for copies that it read sooner.
-See journal/second-copies.md.
+See journal/spares.md.
 """
 
+from itertools import accumulate, pairwise
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.base.records import stable_order
 from skywatch.core.intake import keyed
 from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import CLOCKED, EXCESS, TURN
@@ -20,6 +20,8 @@ KEPT_MINUTES: Final = 12
 """For a node that is cut off, and at least as long by that node, until its backlog gets to them."""
 MOST_KEPT: Final = 8_000_000
 """Receipts (540 MB) that have yet to find their runs."""
+MOST_SHELVED: Final = 16_000_000
+"""And those (510 MB) for a backlog that has yet to be looked at."""
 
 UNWELL, SECOND, FIRST = range(1, 4)
 """The rank of a receipt's maker for its receiver. A node waits only for a higher one."""
@@ -43,30 +45,36 @@ _LONGEST_RUN: Final = 4096
 _BREAK_S: Final = 1.0
 _SOONER_S: Final = 0.1  # half a tick: nodes read at the same ticks, so this tells an earlier read
 _SMALLEST_TABLE: Final = 1 << 12
+_TWINS_S: Final = 2.0  # longer than any copy waits
+_NO_ROW = _UNFINISHED = -1
+
+_LINK = np.dtype(
+    [("key", "i8"), ("time", "f8"), ("receiver", "i4"), ("next", "i4"), ("connection", "i4")],
+    align=True,
+)
+"""A reception, with the row of its connection's next."""
 
 
 class Matches(NamedTuple):
     """For each reception."""
 
     ranks: Array  # of the receipt that covers it, or 0
-    begun: Array  # it is in the first part of a receipt's run, and the rest has yet to come
+    begun: Array  # the same, of one whose run starts with it and has yet to end
     sooner: Array  # it was read before the recorded copy, and so has the reception's first time
 
 
-def receipts_for(receptions: Array, wanted: Array) -> Array:
+def receipts_for(receptions: Array, wanted: Array, twinned: Array) -> Array:
     """For the receivers that are `wanted`. Each connection's receptions must be in its order.
 
     With no counter, equal runs may be two sendings. And a copy that is not judged stands for none.
+    Nor does a receiver get any for what was read just before its time in `twinned`.
     """
     receipts, latest = np.empty(len(receptions), RECEIPT), np.full((len(wanted), 2), -1, np.int32)
     receipts = receipts[: _make(receptions, wanted, latest, receipts)]
-    return receipts.compress(receipts["rank"] & (CLOCKED | EXCESS) == CLOCKED)
-
-
-def by_connection(receptions: Array) -> Array:
-    """The order that `Receipts.match` needs."""
-    keys = receptions["connection"], receptions["receiver"]
-    return stable_order(*keys) if len(receptions) else np.zeros(0, np.int64)
+    twinned = np.append(twinned, -np.inf).take(receipts["receiver"], mode="clip")
+    before_s = twinned - receipts["time"]
+    is_proof = receipts["rank"] & (CLOCKED | EXCESS) == CLOCKED
+    return receipts.compress(is_proof & ((before_s < 0.0) | (before_s > _TWINS_S)))
 
 
 class Receipts:
@@ -75,9 +83,11 @@ class Receipts:
     def __init__(self) -> None:
         self._table: Array = np.zeros(_SMALLEST_TABLE, RECEIPT)
         self._filled = 0  # rows, with the used ones
+        self._shelf: list[tuple[float, Array]] = []  # each with its earliest time
+        self._latest: Array = np.zeros(0, np.int32)  # by receiver; only `match` uses it
 
     def __bool__(self) -> bool:
-        return self._filled > 0
+        return self._filled > 0 or bool(self._shelf)
 
     def add(self, receipts: Array) -> None:
         if self._filled + len(receipts) <= MOST_KEPT:
@@ -86,15 +96,38 @@ class Receipts:
             keyed.move(receipts, self._table)
             self._filled += len(receipts)
 
-    def match(self, receptions: Array) -> Matches:
-        """Each receipt is used once."""
-        matches = Matches(*(np.zeros(len(receptions), kind) for kind in (np.uint8, bool, bool)))
-        _match(receptions, self._table, *matches)
-        return matches
+    def shelve(self, receipts: Array) -> None:
+        """Keep them out of the table, which would stall the node if it grew by millions."""
+        if sum(len(each) for _, each in self._shelf) < MOST_SHELVED:
+            self._shelf.append((float(receipts["time"].min()), receipts))
+
+    def unshelve(self, until: float) -> None:
+        """Add those that may cover what this node had read by then."""
+        shelf, until = self._shelf, until + _BREAK_S
+        self._shelf = [(time, receipts) for time, receipts in shelf if time > until]
+        for time, receipts in shelf:
+            if time <= until:
+                self.add(receipts)
+
+    def match(self, parts: list[Array]) -> list[Matches]:
+        """Each connection's receptions must be in its order. Each receipt is used once."""
+        edges = [*pairwise(accumulate(map(len, parts), initial=0))]
+        links = np.empty(edges[-1][1], _LINK)
+        most = max(
+            _link(part, links[start:end]) for part, (start, end) in zip(parts, edges, strict=True)
+        )
+        if most >= len(self._latest):
+            self._latest = np.full(2 * most + 1, _NO_ROW, np.int32)
+        whole = Matches(*(np.zeros(len(links), kind) for kind in (np.uint8, np.uint8, bool)))
+        _chain(links, self._latest)
+        _match(links, self._table, *whole)
+        return [Matches(*(each[start:end] for each in whole)) for start, end in edges]
 
     def age(self) -> None:
         """Forget those that came before the last call."""
-        self._table["age"] += 1
+        for receipts in (self._table, *(each for _, each in self._shelf)):
+            receipts["age"] += 1
+        self._shelf = [(time, each) for time, each in self._shelf if each["age"][0] < 2]
         self._rebuild(0)
 
     def _rebuild(self, more: int) -> None:
@@ -103,14 +136,6 @@ class Receipts:
         size = max(2 << (len(kept) + more).bit_length(), _SMALLEST_TABLE)
         self._table, self._filled = np.zeros(size, RECEIPT), len(kept)
         keyed.move(kept, self._table)
-
-
-@inner
-def end_of_connection(receptions: Array, start: int) -> int:
-    end = start + 1
-    while end < len(receptions) and _share_connection(receptions[start], receptions[end]):
-        end += 1
-    return end
 
 
 @kernel
@@ -135,22 +160,52 @@ def _make(receptions: Array, wanted: Array, latest: Array, receipts: Array) -> i
 
 
 @kernel
-def _match(receptions: Array, table: Array, ranks: Array, begun: Array, sooner: Array) -> None:
-    row = end = 0
-    while row < len(receptions):
-        if row == end:
-            end = end_of_connection(receptions, row)
-        receipt = table[keyed.find(table, _key_of(receptions[row]))]
-        after = row + (receipt.count if receipt.receiver == receptions[row].receiver else 0)
-        if after > end:
-            begun[row:end], row = True, end
-        elif after > row and _sum_of(receptions[row:after]) == receipt.sum:
-            for each in range(row, after):
-                ranks[each] = receipt.rank
-                sooner[each] = receptions[each].server_time < receipt.time - _SOONER_S
-            receipt.count, row = 0, after
-        else:
-            row += 1
+def _link(receptions: Array, links: Array) -> int:
+    """Returns the highest receiver."""
+    most = 0
+    for row, copy in enumerate(receptions):
+        link, most = links[row], max(most, copy.receiver)
+        link.key, link.time, link.next = _key_of(copy), copy.server_time, _NO_ROW
+        link.receiver, link.connection = copy.receiver, copy.connection
+    return most
+
+
+@kernel
+def _chain(links: Array, latest: Array) -> None:
+    """`latest` may be left from other links. A run is verified by its sum, however it is found."""
+    for row, link in enumerate(links):
+        before, latest[link.receiver] = latest[link.receiver], row
+        if 0 <= before < row and _share_connection(links[before], link):
+            links[before].next = row
+
+
+@kernel
+def _match(links: Array, table: Array, ranks: Array, begun: Array, sooner: Array) -> None:
+    for first, link in enumerate(links):
+        if ranks[first]:
+            continue
+        receipt = table[keyed.find(table, link.key)]
+        if not receipt.count or receipt.receiver != link.receiver:
+            continue
+        total = _sum_of(links, first, receipt.count)
+        if total == receipt.sum:
+            row = first
+            for _ in range(receipt.count):
+                ranks[row], sooner[row] = receipt.rank, links[row].time < receipt.time - _SOONER_S
+                row = links[row].next
+            receipt.count = 0
+        elif total == _UNFINISHED:
+            begun[first] = receipt.rank
+
+
+@inner
+def _sum_of(links: Array, row: int, count: int) -> int:
+    total = 0
+    for _ in range(count):
+        if row == _NO_ROW:
+            return _UNFINISHED
+        total, row = (total + links[row].key) & _KEY_BITS, links[row].next
+    return total
 
 
 @inner
@@ -164,14 +219,6 @@ def _follows(before: Record, copy: Record) -> bool:
     apart_s = abs(copy.lag_s - before.lag_s)
     is_same_read = copy.server_time == before.server_time
     return _share_connection(before, copy) and is_same_read and apart_s < _BREAK_S
-
-
-@inner
-def _sum_of(run: Array) -> int:
-    total = 0
-    for copy in run:
-        total = (total + _key_of(copy)) & _KEY_BITS
-    return total
 
 
 @inner

@@ -11,6 +11,7 @@ from skywatch.core.intake.records import Batch
 from skywatch.formats.receptions import Header, next_parcel
 from skywatch.live.ingest.recording.holding import Holding
 from skywatch.live.ingest.recording.parcels import PARTING_BYTES, Parcel, Parcels
+from skywatch.live.ingest.recording.spares import Overdue
 
 _HELD_AT_ONCE = 8  # so that a slow disk syncs them together
 
@@ -51,18 +52,14 @@ class Recorder(Parcels):
                 self.inherit_unread(number)
         WAITING.set_function(lambda: self.waiting)
 
-    def add(self, batch: Batch, through: float, more_to_come: bool) -> range:
-        numbers = super().add(batch, through, more_to_come)
+    def add(
+        self, batch: Batch, through: float, more_to_come: bool, overdue: Overdue | None = None
+    ) -> range:
+        numbers = super().add(batch, through, more_to_come, overdue)
         if self.is_entry_due:
             self._entry_due.set()
-        if (delay_s := self.urgent_in_s) is not None:
-            asyncio.get_running_loop().call_later(delay_s, self.note_urgent, numbers)
         self._may_hold.set()
         return numbers
-
-    def note_urgent(self, numbers: range) -> None:
-        super().note_urgent(numbers)
-        self._may_hold.set()
 
     def hold_all(self) -> None:
         """From now on, without giving the log a moment to take it."""

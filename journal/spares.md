@@ -1,0 +1,49 @@
+# A second connection as a spare
+
+In `world` every receiver feeds two nodes. [Receipts](second-copies.md) were to drop the second copies, but with entries of 0.4 and 0.6 s [they came too late](bugs/long-entries-keep-twins.md), so the logs,
+the archive and the scorers all had each reception twice. The plan was to leave the second connection unparsed, and to match hashes of its bytes.
+
+## What not parsing could save
+
+`python -m benchmarks.ingest world 24 twice 0.6 12` does the work of one full node: 5,000 connections, and 135,000 receptions a second on each half. One run of 5beaca6d, on a busy machine:
+
+| ms a second | | what an unparsed spare saves |
+| --- | --- | --- |
+| `recv` | 92 | nothing, since the bytes must be compared |
+| parsing and intake | 186 | half at most |
+| encoding | 39 | half, as does any way of dropping |
+| the sieve, and other Python and NumPy | 263 | |
+| all | 580 | |
+
+So leaving it unparsed is worth a sixth, and the node's own bookkeeping was worth nearly half.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Hashes of each read, and the spare keeps the bytes until the first node has committed | Not built. If the first node dies after its hash, the bytes are only in the spare's memory for up to 2.2 s. To keep the promised second the spare must give up at 0.8 s, and then an early hash gains nothing over a receipt. |
+| The same with a deadline of 0.8 s | Not built. Two nodes never read at one instant, so some flush falls between their reads in every entry. Each such miss wakes a feed whose floor, repeats and allowances are cold. A prototype's feeds woke twice a minute. And the copy that was read first would often be the one dropped. |
+| Write the spare's raw bytes to its disk | Not built. It is 118 bytes a reception, as much as all else that the cluster writes. A cut-off node would hold nine times as much as it does. |
+| With entries of 0.6 s, wait on the disk for the next entry | Built, and not kept. When the first node failed, copies were recorded 1.25 s after they were heard, where the tests allow 1. |
+| **Parse both, and let a spare's copies sit out one entry of at most 0.4 s** | Kept. Both nodes know every feed, so a failure wakes nothing. Receipts are unchanged, so nodes of 0.5 take part. |
+
+## The rules
+
+- A receiver is a *spare* on a node while receipts from a node of higher rank keep coming in time. It stops being one when it has had none in time for 0.5 s of its stream.
+- Its copies go into the entry 0.4 s after their own, less what has had a receipt by then. What is left is on the disk 0.8 s after it may have arrived, unless the log has it.
+- A copy that was read a tick before the recorded one is recorded too, since it has the first time.
+- Nothing waits on a node whose disk has refused a parcel in the last 30 s, or that is stopping.
+
+The old rule counted 0.8 s from when a copy was *heard*, and needed an entry to end by then. A feeder's flush used that time up. The promise is about when it *arrived*, which the last read of its socket bounds, so the new rule needs no counter and no timer.
+
+Large clusters now tick every 0.4 s, and never 0.6. That is half as many messages again between logs and scorers, but a quarter fewer reads of each socket.
+
+## What failed
+
+- **Waiting because a receipt came before its copy.** That does show a late connection, but chance gives it too. Both nodes then waited for each other, and a copy took 0.59 s in place of 0.3. A late connection now waits only for the rest of a run that it has begun.
+- **Ending the wait at the first miss.** A sparse feed's read is often one copy, which just missed the other node's read. With entries of 0.4 s, 3% more were recorded twice.
+
+## After a cut
+
+A returning node is sent ten minutes of receipts within seconds. They went into one hash table of up to 540 MB, which stopped the node each time that it doubled, and took no more than 8 million. A full node needs 7.5 million.
+Old receipts now lie on a shelf as they came, and enter the table only when the backlog gets to their time.

@@ -1,0 +1,258 @@
+"""Records a receiver's second connection only where its first fails it.
+
+A receiver is a *spare* here while another node's receipts for it keep coming in time. Its copies
+then sit out one entry, and only those that have had no receipt by the next are recorded. Nothing
+is dropped without a receipt, so a fault can only leave both copies. See journal/spares.md.
+
+It uses no socket, no disk and no clock.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Final, NamedTuple
+
+import numpy as np
+from prometheus_client import Counter
+
+from skywatch.base.jit import Array, kernel
+from skywatch.base.records import join
+from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
+from skywatch.live.ingest.recording.receipts import (
+    KEPT_MINUTES,
+    RECEIPT,
+    SECOND,
+    UNWELL,
+    Matches,
+    Receipts,
+)
+
+WAIT_S: Final = 0.4
+"""For a receipt, after the entry that a copy would have been in."""
+IN_MEMORY_S: Final = 0.8
+"""From when a copy may have arrived. It then goes to the disk, since a crash may cost a second."""
+FORGIVEN_S: Final = 0.5
+"""A copy that just missed the other node's read has its receipt an entry later. So a receiver stays
+a spare until it has had none in time for this long."""
+WATCHED_TICKS: Final = 50
+"""With no receipt for this long, a receiver's copies are not looked at."""
+
+_HALF_TICK_S = 0.1
+_SHELVED_AFTER_S = 30.0  # an older receipt is for a backlog
+
+DROPPED = Counter("skywatch_second_copies_dropped", "Receptions that another node had recorded")
+
+_RECEIVER = np.dtype(
+    [
+        ("watched_until", "i8"),  # in ticks, which stand still in a freeze
+        # The rest are server times, each of its latest copy that:
+        ("proved", "f8"),  # had a receipt in time, from a node that is worth waiting for
+        ("missed", "f8"),  # waited in vain
+        ("dropped", "f8"),
+        ("promised", "i8"),  # the last tick at which it had only the start of a receipt's run
+    ],
+    align=True,
+)
+_UNKNOWN = np.array([(0, np.nan, -np.inf, -np.inf, 0)], _RECEIVER)
+
+
+class Tick(NamedTuple):
+    through: float
+    every_s: float  # entries end at whole multiples of this
+    unread_from: float  # the last earlier tick at which every socket was read
+
+
+class Overdue(NamedTuple):
+    """Copies that have waited in vain."""
+
+    copies: Array
+    hold_at: float  # the tick at which they must go to the disk
+
+
+@dataclass(slots=True)
+class _Lot:
+    """Copies that have had no receipt."""
+
+    copies: Array
+    due: float  # the end of the entry that is to take them
+    hold_at: float = math.inf
+
+
+class Spares:
+    def __init__(self) -> None:
+        self.is_well = False  # shards take this node's entries promptly
+        self._receipts = Receipts()
+        self._receivers: Array = np.zeros(0, _RECEIVER)
+        self._passed: list[_Lot] = []  # kept for a moment, since a run may have begun in one
+        self._waiting: list[_Lot] = []  # each connection's copies follow those that have passed
+        self._through, self._ticks = 0.0, 0
+
+    @property
+    def has_receipts(self) -> bool:
+        return bool(self._receipts)
+
+    @property
+    def missed(self) -> Array:
+        """By receiver. The other node has such copies too, if ever, and needs no receipt."""
+        return np.asarray(self._receivers["missed"])
+
+    def hear(self, receipts: Array) -> None:
+        is_old = 0.0 < receipts["time"].max(initial=0.0) < self._through - _SHELVED_AFTER_S
+        (self._receipts.shelve if is_old else self._receipts.add)(receipts)
+        self._make_room(receipts)
+        self._receivers["watched_until"][receipts["receiver"]] = self._ticks + WATCHED_TICKS
+
+    def sift(self, batch: Batch, tick: Tick, hurried: Array | None) -> tuple[Batch, Overdue | None]:
+        """Returns what is to be recorded of a tick's batch, and before that of earlier ones.
+
+        Nothing waits of the `hurried` receivers, or with None of any.
+        """
+        through = tick.through
+        if through // (60 * KEPT_MINUTES) > self._through // (60 * KEPT_MINUTES) and self._ticks:
+            self._receipts.age()
+        if through <= self._through:  # its clock has stepped back, so no wait would end
+            hurried, self._passed = None, []
+        self._through, self._ticks = through, self._ticks + 1
+        self._passed = [lot for lot in self._passed if through < lot.due + WAIT_S + _HALF_TICK_S]
+        if not (self._waiting or np.any(self._receivers["watched_until"] > self._ticks)):
+            return batch, None
+        self._make_room(batch.receptions, batch.uptimes)
+        watched = self._receivers["watched_until"] > self._ticks
+        copies, others = _parted(batch.receptions, watched)
+        self._match(new := _lot_of(copies, tick))
+        waits = self._who_waits(watched & (not self._is_due(new)), hurried)
+        overdue = self._release(waits)
+        new.copies, prompt = _parted(new.copies, waits)
+        self._waiting += [new] * bool(len(new.copies))
+        self._passed += [_Lot(prompt, new.due)] * bool(len(prompt))
+        uptimes = batch.uptimes.compress(~waits[batch.uptimes["receiver"]])
+        return batch._replace(receptions=join([prompt, others]), uptimes=uptimes), overdue
+
+    def sift_backlog(self, parts: list[Array]) -> list[Array]:
+        """What is left of receptions that `sift` has passed, in the order that it did."""
+        self._make_room(*parts)
+        self._receipts.unshelve(max(each["server_time"].max(initial=0.0) for each in parts))
+        left = []
+        for copies, (ranks, _, sooner) in zip(parts, self._receipts.match(parts), strict=True):
+            DROPPED.inc(_note_dropped(copies, dropped := (ranks > 0) & ~sooner, self._receivers))
+            left.append(copies.compress(~dropped))
+        return left
+
+    def dropped_until(self, uptimes: Array) -> Array:
+        """For each one's receiver. A shard may not yet have read the log that has those copies."""
+        self._make_room(uptimes)
+        return np.asarray(self._receivers["dropped"][uptimes["receiver"]])
+
+    def _match(self, new: _Lot) -> None:
+        """A copy that was read before the recorded one stays, since it has the first time.
+
+        And a node that is well leaves no live copy to a log that the shards may put off.
+        """
+        lots, rank = [*self._passed, *self._waiting, new], SECOND if self.is_well else UNWELL
+        found = self._receipts.match([lot.copies for lot in lots])
+        for place, (lot, matches) in enumerate(zip(lots, found, strict=True)):
+            if self._through < lot.due + _HALF_TICK_S:
+                _note_matches(lot.copies, matches, rank, self._ticks, self._receivers)
+            if (dropped := (matches.ranks >= rank) & ~matches.sooner).any():
+                if place >= len(self._passed):
+                    DROPPED.inc(_note_dropped(lot.copies, dropped, self._receivers))
+                lot.copies = lot.copies.compress(~dropped)
+
+    def _who_waits(self, may: Array, hurried: Array | None) -> Array:
+        """By receiver. A late connection waits for the rest of a run, whatever the other's rank."""
+        for lot in filter(self._is_due, self._waiting):
+            self._note_missed(lot.copies)
+        known = self._receivers
+        is_spare = known["missed"] < known["proved"] + FORGIVEN_S
+        waits = may & (is_spare | (known["promised"] == self._ticks))
+        waits[slice(None) if hurried is None else hurried[hurried < len(waits)]] = False
+        return np.asarray(waits)
+
+    def _release(self, waits: Array) -> Overdue | None:
+        """All that is due, and all of the receivers that wait no more, or it would be overtaken."""
+        parts = []
+        for lot in self._waiting:
+            lot.copies, copies = _parted(lot.copies, waits & (not self._is_due(lot)))
+            parts += [_Lot(copies, lot.due, lot.hold_at)] * bool(len(copies))
+        self._waiting = [lot for lot in self._waiting if len(lot.copies)]
+        if not parts:
+            return None
+        self._passed += parts
+        self._note_missed(copies := join([lot.copies for lot in parts]))
+        return Overdue(copies, parts[0].hold_at)
+
+    def _is_due(self, lot: _Lot) -> bool:
+        return lot.due < self._through + _HALF_TICK_S
+
+    def _note_missed(self, copies: Array) -> None:
+        self._receivers["missed"][copies["receiver"]] = copies["server_time"]
+
+    def _make_room(self, *arrays: Array) -> None:
+        size = max(int(each["receiver"].max(initial=-1)) for each in arrays) + 1
+        if (more := size - len(self._receivers)) > 0:
+            self._receivers = join([self._receivers, _UNKNOWN.repeat(more)])
+
+
+def warm() -> None:
+    copies, receipts, spares = np.zeros(2, RECEPTION), np.zeros(1, RECEIPT), Spares()
+    copies["receiver"] = 0, 1
+    spares.hear(receipts)
+    spares.sift(empty_batch()._replace(receptions=copies), Tick(1.0, 0.2, 0.8), None)
+    spares.sift_backlog([copies])
+
+
+def _lot_of(copies: Array, tick: Tick) -> _Lot:
+    def last_end_by(time: float) -> float:
+        return (time + _HALF_TICK_S) // tick.every_s * tick.every_s
+
+    hold_at = tick.unread_from + IN_MEMORY_S
+    own_end = last_end_by(tick.through - 2 * _HALF_TICK_S) + tick.every_s
+    return _Lot(copies, last_end_by(min(own_end + WAIT_S, hold_at)), hold_at)
+
+
+def _parted(copies: Array, chosen: Array) -> tuple[Array, Array]:
+    """Those of the chosen receivers, and the rest."""
+    count = _count_chosen(copies, chosen)
+    if count in (0, len(copies)):
+        return (copies, copies[:0]) if count else (copies[:0], copies)
+    ours, rest = np.empty(count, RECEPTION), np.empty(len(copies) - count, RECEPTION)
+    _part(copies, chosen, ours, rest)
+    return ours, rest
+
+
+@kernel
+def _count_chosen(copies: Array, chosen: Array) -> int:
+    count = 0
+    for copy in copies:
+        count += chosen[copy.receiver]
+    return count
+
+
+@kernel
+def _part(copies: Array, chosen: Array, ours: Array, rest: Array) -> None:
+    count = 0
+    for row, copy in enumerate(copies):
+        if chosen[copy.receiver]:
+            ours[count], count = copies[row], count + 1
+        else:
+            rest[row - count] = copies[row]
+
+
+@kernel
+def _note_matches(copies: Array, matches: Matches, rank: int, tick: int, receivers: Array) -> None:
+    for row, copy in enumerate(copies):
+        if matches.begun[row] >= rank:
+            receivers[copy.receiver].promised = tick
+        elif matches.ranks[row] > rank:
+            receivers[copy.receiver].proved = copy.server_time
+        elif 0 < matches.ranks[row] <= rank:
+            receivers[copy.receiver].proved = math.nan
+
+
+@kernel
+def _note_dropped(copies: Array, dropped: Array, receivers: Array) -> int:
+    count = 0
+    for row, copy in enumerate(copies):
+        if dropped[row]:
+            receiver, count = receivers[copy.receiver], count + 1
+            receiver.dropped = max(receiver.dropped, copy.server_time)
+    return count
