@@ -62,7 +62,20 @@ def test_a_dead_machines_shards_go_to_different_machines():
     assert len(set(pairs)) == len(pairs)
 
 
-@pytest.mark.parametrize("count", [6, 12, 24])
+@pytest.mark.parametrize("count", [18, 24, 48])
+def test_in_a_larger_one_the_six_that_store_run_nothing_else_but_their_archivers(count):
+    layout = plan(machines(count), 50_000 * (count - 6) // 12)
+    for machine in layout.machines:
+        roles = Counter(node.role for node in layout.nodes if node.machine == machine.name)
+        if machine.name in layout.servers:
+            assert roles == dict.fromkeys((Role.STORAGE, Role.KEEPER, Role.ARCHIVER), 1)
+        else:
+            busy = [roles[role] for role in (Role.INGEST, Role.SCORER, Role.GATEWAY, Role.ARCHIVER)]
+            assert busy == [1, 3, 1, 1]
+            assert roles.total() <= 9
+
+
+@pytest.mark.parametrize("count", [6, 12, 17])
 def test_a_large_cluster_gives_every_machine_the_same_busy_nodes(count):
     layout = plan(machines(count), 50_000 * count // 12)
     for machine in layout.machines:

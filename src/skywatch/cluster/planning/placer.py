@@ -16,6 +16,8 @@ _PORTS: Final[dict[Role, tuple[Port, ...]]] = {
     Role.INGEST: ("feed", "relay"),
     Role.GATEWAY: ("api",),
 }
+_HOSTS_PER_SPARED: Final = 2
+_MORE_FOR_STORING: Final = 2  # nodes, beside its own, that a server weighs
 WITH_A_DUTY: Final = (Role.SCORER, Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER)
 
 
@@ -34,6 +36,12 @@ class Placer:
         working = (m for m in machines if m.name not in barred and not m.lodges_with)
         self._machines = {machine.name: machine for machine in in_turn(working)}
 
+    @property
+    def hosts(self) -> list[str]:
+        """The machines that numbered nodes go round, in turn."""
+        spared = self._spared()
+        return [name for name in self._machines if name not in spared]
+
     def add_next(self, role: Role, machine: str, listens: bool = True) -> None:
         index = 1 + max((node.index for node in self._known if node.role is role), default=-1)
         self._add(f"{role}-{index}", role, index, machine, listens)
@@ -49,7 +57,7 @@ class Placer:
         Standbys get machines of their own if there are enough, and else the next. A second round
         goes one further, so that a dead machine's shards are taken over by different ones.
         """
-        names = list(self._machines)
+        names = self.hosts
         for shard in range(shards):
             rounds, first = divmod(shard, len(names))
             step = shards if 2 * shards <= len(names) else 1 + rounds % max(len(names) - 1, 1)
@@ -108,7 +116,7 @@ class Placer:
         taken = {n.machine for n in alike if n.index == node.index or n.role is Role.GATEWAY}
         group_places = {self._place(n.machine) for n in alike if n.index == node.index}
 
-        def drawbacks(name: str) -> tuple[bool, bool, tuple[int, int]]:
+        def drawbacks(name: str) -> tuple[bool, bool, tuple[bool, int, int]]:
             place = self._place(name)
             return place in group_places, place != leaver.place, self._load(node.role, name)
 
@@ -145,6 +153,19 @@ class Placer:
     def _place(self, machine: str) -> str:
         return self._all[machine].place
 
-    def _load(self, role: Role, machine: str) -> tuple[int, int]:
+    def _spared(self) -> set[str]:
+        """Those that store, in a fleet so large that every byte passing them is work enough."""
+        storing = {node.machine for node in self.nodes if node.role is Role.STORAGE}
+        others = Counter(m.place for m in self._machines.values() if m.name not in storing)
+        places = Counter(self._all[name].datacenter for name in storing)
+        is_large = all(
+            (others[place] if place else others.total()) >= _HOSTS_PER_SPARED * count
+            for place, count in places.items()
+        )
+        return storing if is_large else set()
+
+    def _load(self, role: Role, machine: str) -> tuple[bool, int, int]:
         roles = [node.role for node in self.nodes if node.machine == machine]
-        return roles.count(role), len(roles)
+        stores = Role.STORAGE in roles
+        is_spared = stores and machine in self._spared()
+        return is_spared, roles.count(role), len(roles) + stores * _MORE_FOR_STORING

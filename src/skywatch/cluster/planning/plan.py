@@ -20,7 +20,7 @@ RECEIVERS_PER_FIRST_NODE: Final = 1400
 """The first three of a kind come this soon, so that a machine's death disturbs a third."""
 RECEIVERS_PER_NEXT_NODE: Final = 2100
 """Until every machine has one ingest node and one shard."""
-MOST_RECEIVERS_PER_NODE: Final = 4500
+MOST_RECEIVERS_PER_NODE: Final = 5000
 """Then every machine gets another. Each log sends each shard messages, so few is best."""
 MOST_PER_MACHINE: Final = 3
 USUAL_SHARDS_PER_MACHINE: Final = 2
@@ -34,10 +34,10 @@ RECEIVERS_PER_REGION: Final = 16_000
 
 def plan(machines: Sequence[Machine], receivers: int, shards: int | None = None) -> Layout:
     """Lay out a new cluster. Every job has a node left after as many failures as storage."""
-    count = len(machines)
+    count = len(_with_storage(machines).hosts)
     ingests = max(needed := _needed(receivers, count), min(count, 2))
     shards = shards or min(needed, USUAL_SHARDS_PER_MACHINE * count)
-    return _lay_out(machines, ingests, ingests, [within_limit(shards, count)], receivers)
+    return _lay_out(machines, ingests, ingests, [within_limit(shards, len(machines))], receivers)
 
 
 def plan_successor(old: Layout, machines: Sequence[Machine]) -> Layout:
@@ -61,19 +61,15 @@ def _lay_out(
             f"{count} machines would survive no more than one does: give one, or at least "
             f"{FEWEST_MACHINES}"
         )
-    forwards, backwards = in_turn(machines), in_turn(machines[::-1])
     if count == 1:
         machines = [*machines, *_lodgers_of(machines[0])]
-    placer = Placer(machines, [])
-    replicas = replicas_on(len(servers := choose_servers(machines)))
-    for machine in machines:
-        placer.add_next(Role.KEEPER, machine.name)
-        if machine.name in servers:
-            placer.add_server(machine.name)
+    placer, replicas = _with_storage(machines), replicas_on(len(choose_servers(machines)))
+    forwards = placer.hosts
+    backwards = [each.name for each in in_turn(machines[::-1]) if each.name in forwards]
     for index in range(ingests):
-        placer.add_next(Role.INGEST, forwards[index % count].name, listens=index < most_feeds)
-    for index in range(min(ingests, count)):
-        placer.add_next(Role.GATEWAY, backwards[index].name)
+        placer.add_next(Role.INGEST, forwards[index % len(forwards)], listens=index < most_feeds)
+    for machine in backwards[:ingests]:
+        placer.add_next(Role.GATEWAY, machine)
     placer.open_doors(majority(replicas))
     placer.add_scorers(shard_counts[-1])
     fill_groups(placer, shard_counts[-1], replicas, receivers)
@@ -87,6 +83,15 @@ def _lay_out(
         edition=edition.SUPPORTED[-1],
         replicas=replicas,
     )
+
+
+def _with_storage(machines: Sequence[Machine]) -> Placer:
+    placer, servers = Placer(machines, []), choose_servers(machines)
+    for machine in machines:
+        placer.add_next(Role.KEEPER, machine.name)
+        if machine.name in servers:
+            placer.add_server(machine.name)
+    return placer
 
 
 def _lodgers_of(host: Machine) -> list[Machine]:
