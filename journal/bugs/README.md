@@ -19,7 +19,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [interrupted-moves-lock-gate](interrupted-moves-lock-gate.md): A move that is interrupted twice can leave the gate shut with every node up
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
-- [memos-collide](memos-collide.md): Two memos of one aircraft can share a key
 - [mixed-faults-remain](mixed-faults-remain.md): Worlds of mixed faults still break a promise now and then
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
@@ -35,7 +34,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
 - [slow-group-says-sent](slow-group-says-sent.md): At a cold start, a slow group's first zeros can give a late `sent`
-- [sparse-copies-left-out](sparse-copies-left-out.md): On sparse real feeds, a verdict leaves out copies of its own message
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
@@ -326,6 +324,7 @@ For each, a test stages two worlds that give the same bytes.
 - [mark-hides-new-spoof](mark-hides-new-spoof.md): A mark hid a new, far larger spoof of the same aircraft
 - [mark-hides-regrown-spoof](mark-hides-regrown-spoof.md): A mark hid a far larger spoof, if the incident had once been that large
 - [marks-vanish](marks-vanish.md): Marks vanished when an incident closed
+- [memos-collide](memos-collide.md): Two memos of one aircraft can share a key
 - [mended-backup-two-keys](mended-backup-two-keys.md): A mended backup was sealed to two keys, and neither opened it
 - [merged-event-never-announced](merged-event-never-announced.md): An operator's incident was in an event of which it got no notice
 - [merged-event-starts-late](merged-event-starts-late.md): Jamming that took in an event of spoofing lost its start
@@ -512,6 +511,7 @@ For each, a test stages two worlds that give the same bytes.
 - [slow-uplink-misdates-spool](slow-uplink-misdates-spool.md): A spool that drained over a slow uplink was misdated
 - [small-spoof-cleared-and-reopened](small-spoof-cleared-and-reopened.md): A steady 720 m spoof was cleared, and opened again
 - [small-untruths](small-untruths.md): Small false statements in the console
+- [sparse-copies-left-out](sparse-copies-left-out.md): On sparse real feeds, a verdict leaves out copies of its own message
 - [spoof-in-spools-unseen](spoof-in-spools-unseen.md): A spoof that came in one spool after another opened no incident
 - [spoof-unseats-sound-sites](spoof-unseats-sound-sites.md): A spoof gets sound sites near their mirror images set aside
 - [spoofed-neighbours-convict-honest](spoofed-neighbours-convict-honest.md): On a thin coast, spoofed aircraft got their honest neighbours incidents

@@ -18,6 +18,7 @@ from skywatch.formats.columns import Columns, compress, decompress
 PIECE_ROWS: Final = 1 << 16
 _ADDRESS_BITS: Final = 24  # the top of a key
 _HASH_BITS: Final = 64 - _ADDRESS_BITS
+_PLAIN: Final = ("check", "value", "until")
 
 
 class PackedMemos(msgspec.Struct, frozen=True, array_like=True):
@@ -41,13 +42,14 @@ def unpack_memos(packed: PackedMemos) -> Array:
 
 def _pack_piece(memos: Array, places: Array) -> bytes:
     steps = np.diff(memos["key"] & (1 << _HASH_BITS) - 1, prepend=0)
-    columns = steps << 1 ^ steps >> 63, places[addresses_of(memos)], memos["value"], memos["until"]
+    columns = steps << 1 ^ steps >> 63, places[addresses_of(memos)], *map(memos.__getitem__, _PLAIN)
     return compress(Columns(np.array(columns, np.int64), np.full(len(columns), len(memos))))
 
 
 def _unpack_piece(data: memoryview, addresses: Array) -> Array:
-    steps, places, values, untils = decompress(data, 4).values
+    steps, places, *plain = decompress(data, 2 + len(_PLAIN)).values
     memos = np.empty(len(steps), MEMO)
     memos["key"] = addresses[places] << _HASH_BITS | np.cumsum(steps >> 1 ^ -(steps & 1))
-    memos["value"], memos["until"] = values, untils
+    for name, column in zip(_PLAIN, plain, strict=True):
+        memos[name] = column
     return memos

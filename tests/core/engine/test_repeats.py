@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from skywatch.base.jit import jit
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.sequencing.identity import memos
 from skywatch.core.engine.tables import verdict_table
@@ -469,7 +470,21 @@ def test_a_message_whose_first_copy_had_too_short_a_lag_gets_one_verdict(short_b
     assert set(judged(stage.run()).values()) == {1}
 
 
-@pytest.mark.xfail(reason="memos-collide", strict=True, raises=AssertionError)
+@jit
+def memos_misread(table, spare, count):
+    for name in range(count):
+        memos.write(
+            table, spare, HEAD, memos.under(memos.under(name // 50, 1), name % 50), name, 1.0
+        )
+    misread = 0
+    for name in range(count):
+        hashed = memos.under(memos.under(name // 50, 1), name % 50)
+        misread += memos.read(table, HEAD, hashed, 1.0) != name
+    return misread
+
+
 def test_two_memos_of_one_aircraft_never_share_a_key():
-    """A register's count of one source was read from another register's latest time."""
-    assert memos.under(-0x2BCF405CE8226498, 2) != memos.under(-0x2BCF40F1DD346E8A, 0x2A60000A)
+    """So many keys of 40 bits have seven pairs that are equal."""
+    table = np.zeros(5_000_000, memos.MEMO)
+    assert not memos_misread(table, np.zeros(1, int), 4_000_000)
+    assert len(np.unique(table["key"][table["until"] > 0])) < 4_000_000

@@ -279,6 +279,7 @@ def test_a_checkpoint_keeps_every_current_memo_in_a_few_bytes(count):
     addresses = random.integers(-1 << 23, 1 << 23, 30)
     kept["key"] = random.choice(addresses, count) << 40 | random.integers(1 << 40, size=count)
     kept["value"], kept["until"] = random.integers(4, size=count), random.integers(9, 609, count)
+    kept["check"] = random.integers(1 << 16, size=count)
     table, _ = memos.table_of(8.0, kept)
     snapshot = Engine().snapshot()._replace(memos=memos.current(table, 8.0))
     start = Progress(0.0, 0.0, {}, 0, Bookmark(0, 0))
@@ -286,4 +287,4 @@ def test_a_checkpoint_keeps_every_current_memo_in_a_few_bytes(count):
     assert sorted(decode_checkpoint(entry).snapshot.memos.tolist()) == sorted(kept.tolist())
     empty = encode_checkpoint(Checkpoint(0, start, Engine().snapshot(), joined([])))
     assert not any(map(len, decode_checkpoint(empty).snapshot[1:]))  # so it is only their layouts
-    assert len(entry) - len(empty) < 100 + 6 * count
+    assert len(entry) - len(empty) < 100 + (6 + 2) * count  # a check is two random bytes

@@ -165,18 +165,13 @@ def test_a_compressed_capture_is_refused_and_so_is_any_other_noise(tmp_path, pac
     assert not list((tmp_path / "out").iterdir())
 
 
-@pytest.mark.parametrize(
-    "least_named",
-    [2, pytest.param(5, marks=pytest.mark.xfail(reason="sparse-copies-left-out", strict=True))],
-)
-def test_real_locards_messages_decode_to_their_positions_and_none_is_suspect(tmp_path, least_named):
+def test_real_locards_messages_decode_to_their_positions_and_none_is_suspect(tmp_path):
     folder = real_data("locards")
     sets = sorted(folder.glob("set_*.csv"))
     skywatch("import", "locards", *sets, "--sensors", folder / "sensors.csv", "--out", tmp_path)
     rows = [row for path in sets for row in csv.DictReader(path.read_text().splitlines())]
     verdicts = scored(tmp_path)
-    real = [v for v in verdicts if least_named <= len(v["receptions"]) <= 5]
-    real.sort(key=lambda v: v["time"])
+    real = sorted((v for v in verdicts if len(v["receptions"]) == 5), key=lambda v: v["time"])
     clocks = pq.read_table(tmp_path / "recording.parquet")["clock"].to_numpy()
 
     assert len(real) == len(rows) == 1439

@@ -76,7 +76,7 @@ def _sent_at(
             delay_s = feed.delay_s + detour_s
             spread_s = max(feed.spread_s, _DETOUR_DOUBT * abs(detour_s))
         if abs(heard - delay_s - feed.zero - reading_s) < SAME_S:
-            return float(feed.zero + reading_s), spread_s
+            return float(min(feed.zero + reading_s, heard)), spread_s  # a zero may be a little late
     if copy.flags & YOUNG:
         spread_s = max(spread_s, UNKNOWN_SPREAD_S)
     return float(heard - delay_s), spread_s

@@ -7,6 +7,7 @@ lapsed reads as 0, whether or not it has been swept out, so no result depends on
 from typing import Final
 
 import numpy as np
+from numpy.lib.recfunctions import repack_fields
 
 from skywatch.base.cache import lined_zeros
 from skywatch.base.jit import Array, inner, kernel
@@ -20,17 +21,17 @@ class Memo(Row):
     """`until` is a whole second of the engine's time, and 0 in a row that was never used."""
 
     key: Int64
+    check: UInt32  # 16 more bits of its hash
     value: UInt32
     until: UInt32
 
 
-MEMO = dtype_of(Memo)
+MEMO = repack_fields(dtype_of(Memo))
 
 MOST_AT_ONCE: Final = 6144
 """That one reception may write."""
 
 _HASH_BITS: Final = 40
-_HASH: Final = (1 << _HASH_BITS) - 1
 _MIXER: Final = 0x2545F4914F6CDD1D
 
 
@@ -56,36 +57,37 @@ def table_of(now: float, *parts: Rows[Memo]) -> tuple[Array, Array]:
 
 
 @inner
-def root_of(address: int) -> int:
-    return (address & 0x7FFFFF) - (address & 0x800000) << _HASH_BITS  # signed, as a key is
+def under(hashed: int, name: int) -> int:
+    """The hash of something that belongs to what this one stands for."""
+    mixed = (hashed * _MIXER ^ name) * _MIXER
+    return (mixed ^ mixed >> 32 & 0xFFFF_FFFF) * _MIXER
 
 
 @inner
-def under(key: int, name: int) -> int:
-    """The key of something that belongs to what `key` stands for."""
-    mixed = (key * _MIXER ^ name) * _MIXER
-    mixed = (mixed ^ mixed >> 32 & 0xFFFF_FFFF) * _MIXER
-    return key & ~_HASH | mixed >> 24 & _HASH
-
-
-@inner
-def read(table: Rows[Memo], key: int, now: float) -> int:
-    memo = _row_for(table, key)
+def read(table: Rows[Memo], head: int, hashed: int, now: float) -> int:
+    memo = _row_for(table, *_key_of(head, hashed))
     return int(np.int64(memo.value)) if memo.until > now else 0
 
 
 @inner
-def write(table: Rows[Memo], spare: Array, key: int, value: int, now: float) -> None:
-    memo = _row_for(table, key)
+def write(table: Rows[Memo], spare: Array, head: int, hashed: int, value: int, now: float) -> None:
+    key, check = _key_of(head, hashed)
+    memo = _row_for(table, key, check)
     spare[0] -= not memo.until
-    memo.key, memo.value, memo.until = key, value, int(now) + KEPT_S
+    memo.key, memo.check, memo.value, memo.until = key, check, value, int(now) + KEPT_S
 
 
 @inner
-def _row_for(table: Rows[Memo], key: int) -> Memo:
+def _key_of(head: int, hashed: int) -> tuple[int, int]:
+    address = (head & 0x7FFFFF) - (head & 0x800000)  # signed, as a key is
+    return address << _HASH_BITS | hashed >> 24 & (1 << _HASH_BITS) - 1, hashed >> 8 & 0xFFFF
+
+
+@inner
+def _row_for(table: Rows[Memo], key: int, check: int) -> Memo:
     """The row that holds a key, or else the unused one that would. Rows go in order of hash."""
     place = (key >> _HASH_BITS - 31 & 0x7FFF_FFFF) * len(table) >> 31
-    while table[place].until and table[place].key != key:
+    while table[place].until and (table[place].key != key or table[place].check != check):
         place = place + 1 if place + 1 < len(table) else 0
     return table[place]
 
@@ -94,5 +96,5 @@ def _row_for(table: Rows[Memo], key: int) -> Memo:
 def _fill(table: Rows[Memo], memos: Rows[Memo], now: float) -> None:
     for memo in memos:
         if memo.until > now:
-            row = _row_for(table, memo.key)
-            row.key, row.value, row.until = memo.key, memo.value, memo.until
+            row = _row_for(table, memo.key, memo.check)
+            row.key, row.check, row.value, row.until = memo.key, memo.check, memo.value, memo.until

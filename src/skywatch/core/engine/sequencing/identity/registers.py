@@ -21,36 +21,40 @@ SENDINGS, FROM_HISTORY, LATEST = range(3)
 """How many have a verdict, whether the first had closed at the start, and the last proven time."""
 
 _FIRST, _OTHERS_BY, _LAST_BY = range(3, 6)
-_JUDGED, _COUNTER, _MARK, _BROUGHT, _SHOWN, _LEVEL, _CAME = range(6, 13)
+_JUDGED, _COUNTER, _MARK, _BROUGHT, _LEVEL, _CAME = range(6, 12)
 _NAME_BITS: Final = 4
 _MOMENTS_PER_S, _WORD = 16, 32
 _LOW: Final = 0xFFFF_FFFF
 _STUCK: Final = 1 << 17
+_UNSEEN: Final = 1 << 22  # in `_BROUGHT`, for each sending that a turn showed and no copy brought
 
 
 class Register(NamedTuple):
     table: Rows[memos.Memo]
     spare: Array
-    key: int
+    head: int
+    hashed: int
     now: float
 
 
 @inner
 def register_of(sky: Sky, reception: Record, now: float) -> Register:
-    root = memos.root_of(int(np.int64(reception.head)))
-    key = memos.under(root, key_of(reception.head, reception.body))
-    return Register(sky.memos, sky.spare_memos, key, now)
+    head = int(np.int64(reception.head))
+    hashed = memos.under(key_of(reception.head, reception.body), head & 0xFFFFFF)
+    return Register(sky.memos, sky.spare_memos, head, hashed, now)
 
 
 @inner
 def get(register: Register, name: int) -> int:
-    return memos.read(register.table, memos.under(register.key, name), register.now)
+    return memos.read(
+        register.table, register.head, memos.under(register.hashed, name), register.now
+    )
 
 
 @inner
 def put(register: Register, name: int, value: int) -> None:
-    key = memos.under(register.key, name)
-    memos.write(register.table, register.spare, key, value, register.now)
+    hashed = memos.under(register.hashed, name)
+    memos.write(register.table, register.spare, register.head, hashed, value, register.now)
 
 
 @inner
@@ -124,11 +128,10 @@ def count(register: Register, copy: Record, counter: int) -> int:
         put(register, name, _STUCK if first else connection)
         source = hearers.source_of(copy, 0) if first else source
     turn = int(np.int64(copy.flags)) // TURN + 1
-    brought = get(register, _BROUGHT | source << _NAME_BITS) + 1
-    shown = max(get(register, _SHOWN | source << _NAME_BITS) + (turn == MOST_TURNS), brought, turn)
-    put(register, _BROUGHT | source << _NAME_BITS, brought)
-    put(register, _SHOWN | source << _NAME_BITS, shown)
-    return shown
+    unseen, brought = divmod(get(register, _BROUGHT | source << _NAME_BITS) + 1, _UNSEEN)
+    unseen = min(max(unseen - (turn < MOST_TURNS), turn - brought, 0), _LOW // _UNSEEN)
+    put(register, _BROUGHT | source << _NAME_BITS, unseen * _UNSEEN + brought)
+    return brought + unseen
 
 
 @inner
