@@ -18,13 +18,13 @@ from skywatch.live.delivery.heartbeat import Heartbeats
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.gateway.addresses import Addresses
 from skywatch.live.gateway.app import make_app
+from skywatch.live.gateway.census import count_receivers
 from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.gateway import Gateway
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.marks import Marks
 from skywatch.live.gateway.rivals import Rivals
 from skywatch.live.gateway.verdict_json import VerdictJson
-from skywatch.live.gateway.volunteers import count_receivers
 
 IDLE_CONNECTION_S = 30.0
 """A connection is closed if it takes longer over the head of its first request, or of its next."""

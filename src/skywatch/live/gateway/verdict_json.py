@@ -6,6 +6,7 @@ import sys
 import msgspec
 import numpy as np
 
+from skywatch.base.cache import LINE, prefetch
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.core.engine.callsigns import CHARACTERS, SHIFTS
 from skywatch.core.engine.judging.fingerprint.rivals import FINEST_KM
@@ -70,6 +71,7 @@ def _write(
     """
     at = 0
     for count, index in enumerate(picked):
+        _fetch_ahead(picked[count:], rows, used, ends, frames)
         row, aircraft = rows[index], frames[index, 1:4]
         if count and at + row.used * _ID_BYTES > room:
             return at, count
@@ -87,6 +89,18 @@ def _write(
         at = put_decimal(out, put(out, at, b',"altitude_ft":'), altitude_ft, 0)
         at = put(out, at, b',"outvoted":true},' if row.outvoted else b',"outvoted":false},')
     return at, len(picked)
+
+
+@inner
+def _fetch_ahead(picked: Array, rows: Array, used: Array, ends: Array, frames: Array) -> None:
+    """An operator's rows are scattered among the others'. A row tells where its ids are."""
+    if len(picked) > 4:
+        prefetch(rows[picked[4]], 0, rows.itemsize + LINE)
+        prefetch(ends[picked[4] :], 0, 1)
+        prefetch(frames[picked[4]], 0, 1)
+    if len(picked) > 2:
+        end = ends[picked[2]] * used.itemsize
+        prefetch(used, end - rows[picked[2]].used * used.itemsize, end + LINE)
 
 
 @inner

@@ -1,20 +1,16 @@
 """`GET /v1/receiver`: a receiver's own status, for whoever holds its UUID or its owner's key."""
 
 import asyncio
-import contextlib
 import functools
 import math
-from collections import Counter
 from collections.abc import Iterable
 from typing import Any
 
 from aiohttp import web
-from prometheus_client import Gauge
 
 from skywatch.cluster.config import Role
 from skywatch.cluster.joining import HOUR_S
 from skywatch.cluster.logs import CALIBRATION
-from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Owner, Registry
 from skywatch.core.model.clocks import ClockState
 from skywatch.core.model.radios import ADVICE, RadioState
@@ -24,13 +20,12 @@ from skywatch.live.gateway.gateway import GATEWAY, Gateway, bearer, json_respons
 from skywatch.live.gateway.setup_lines import setup_lines
 from skywatch.live.ingest.enquiry import NodeState, ReceiverState, ask_nodes, receivers_in
 from skywatch.live.learning.enquiry import Dossier, ask_calibrator
-from skywatch.storage.log import Bus, Store, Trimmed
+from skywatch.storage.log import Bus, Store
 
 STATES = "disconnected", "connected", "probation", "calibrated", "quarantined"
 SILENT_S = 60.0
 """A connected receiver that has sent no position for this long is not being used."""
 
-_COUNT_EVERY_S = 30.0
 _AT_ONCE = 2000  # receivers, so that streams go on meanwhile
 _PAUSE_S = 10.0
 _FOLLOW_S = 2.0
@@ -185,20 +180,6 @@ def _kind(link: ReceiverState | None) -> ReceiverState | None:
 
 def _ingest_nodes(registry: Registry) -> int:
     return len(registry.layout.with_role(Role.INGEST)) if registry.layout else 1
-
-
-async def count_receivers(node: Node) -> None:
-    """Keeps the metric fresh. Every gateway does, since any may be the one that is left."""
-    gauge = Gauge("skywatch_receivers", "Enrolled receivers", ("state", "used"))
-    calibration = Calibration(node.store)
-    while True:
-        await asyncio.sleep(_COUNT_EVERY_S)
-        with contextlib.suppress(Trimmed):
-            described = await describe_all(node.registry, node.store.bus, calibration)
-            counts = Counter((each["state"], each["used"]) for each in described.values())
-            gauge.clear()
-            for labels, count in counts.items():
-                gauge.labels(*labels).set(count)
 
 
 def describe(
