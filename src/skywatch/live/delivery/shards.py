@@ -13,6 +13,7 @@ from skywatch.live.delivery.excerpts import Excerpt, Query
 from skywatch.live.delivery.publisher import HOLD_S, subject
 from skywatch.storage.log import Entry, Store
 from skywatch.storage.log.hedging import first_answer
+from skywatch.storage.log.reader import Ration
 
 READ_TICKS: Final = 128
 READ_BYTES, OPERATOR_BYTES = 4 << 20, 1 << 20
@@ -39,9 +40,16 @@ class ShardReader:
         self._only_in_log = 0  # entries up to this one exist, and no writer has offered them
         self._paused: dict[int, _Paused] = {}  # by the last entry that each gave
 
-    async def read(self, query: Query) -> Excerpt:
-        """What there is now, up to a limit. Raises `Trimmed` if the next entry is gone."""
-        while query.after >= self._only_in_log:
+    def is_only_in_log(self, after: int) -> bool:
+        """Whether what follows that entry can only be had with every operator's rows."""
+        return after < self._only_in_log
+
+    async def read(self, query: Query, far: Ration | None = None) -> Excerpt:
+        """What there is now, up to a limit. Raises `Trimmed` if the next entry is gone.
+
+        `far` paces what is read of the log's replicas in other data centres.
+        """
+        while not self.is_only_in_log(query.after):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_ANSWER_S):
                     probe_s = _PROBE_S + self._store.bus.round_trip_s
@@ -51,7 +59,7 @@ class ShardReader:
                 self._only_in_log = max(self._only_in_log, answer.only_in_log)
                 if answer.excerpt:
                     return answer.excerpt
-        return await self._read_log(query)
+        return await self._read_log(query, far)
 
     def _attempts(self, query: Query) -> Iterator[Coroutine[Any, Any, Answer | None]]:
         """A slow answer is never asked for twice, which would make it slower.
@@ -74,14 +82,14 @@ class ShardReader:
         last = await (await self._store.log(self._log)).last_hint()
         return Answer(self._machine, None, last) if last > after else None
 
-    async def _read_log(self, query: Query) -> Excerpt:
+    async def _read_log(self, query: Query, far: Ration | None) -> Excerpt:
         log, last = await self._store.log(self._log), self._only_in_log
         excerpt = Excerpt(query.after if query.wants_rows else last - 1)
         if paused := self._paused.pop(excerpt.last, None):
             entries, last, expiry = paused
             expiry.cancel()
         else:
-            entries = log.read(excerpt.last + 1, last)
+            entries = log.read(excerpt.last + 1, last, far)
         for _ in range(min(READ_TICKS, last - excerpt.last)):
             excerpt.extend(query, decode_tick((await anext(entries)).data))
             if excerpt.size > min(READ_BYTES, OPERATOR_BYTES * max(len(query.operators), 1)):

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine, Sequence
-from typing import Any, Final, NamedTuple
+from typing import Any, ClassVar, Final, NamedTuple
 
 import msgspec
 
@@ -26,6 +26,8 @@ class Source(NamedTuple):
 
 
 class AlertStream:
+    HARMLESS_S: ClassVar[float] = DELAYED_S
+
     def __init__(self, gateway: Gateway, source: Source, operator: str) -> None:
         self._gateway, self._operator, self._source = gateway, operator, source
         self._upcoming: asyncio.Task[Sequence[Numbered]] | None = None

@@ -1,39 +1,70 @@
 """Older ticks of one shard, for the clients that the live feed has left behind.
 
-Clients tend to fall behind together. So they queue here, and one read serves all that are near
-each other. The rearmost goes first, after which they stay together. Those whose share of
-one tick fills a read go apart from the rest, which would otherwise keep to their pace.
+Clients tend to fall behind together, and a log can only be read whole. So they go as a convoy:
+one read serves all that are near each other, the rearmost go first, and the next read of the log
+waits for those that are still sending the last. Those whose share of one tick fills a read go apart
+from the rest, which would otherwise keep to their pace.
 """
 
 import asyncio
 import math
 from collections import Counter
-from typing import Final
+from typing import Final, NamedTuple
+from weakref import WeakKeyDictionary
 
 from skywatch.base.errors import FormatError
 from skywatch.cluster.registry import Registry
+from skywatch.core.intake.records import TICK_S
 from skywatch.live.delivery.excerpts import Part, Query, own_rows, size_of
 from skywatch.live.delivery.publisher import ANSWER_BYTES
 from skywatch.live.delivery.shards import READ_TICKS, ShardReader
 from skywatch.live.gateway.pages import Page, share_out
 from skywatch.storage.log import Trimmed
+from skywatch.storage.log.reader import Ration
 
 NEAR_TICKS: Final = 2 * READ_TICKS
 """A client waits for one that is up to this far behind it."""
+LEAST_PACE: Final = 2.0
+"""A client is waited for while it takes pages this many times as fast as they were made."""
 _GATHER_S: Final = 0.01
 
 
+class _Want(NamedTuple):
+    operator: str
+    after: int
+    client: object
+    keeps_pace: bool = True
+    due: float = 0.0  # once it has been served: by when it should ask again
+
+
 class Backlog:
-    def __init__(self, reader: ShardReader, registry: Registry) -> None:
-        self.reader, self._registry = reader, registry
-        self._waiting: dict[asyncio.Future[Page], tuple[str, int]] = {}  # longest first
+    def __init__(
+        self,
+        reader: ShardReader,
+        registry: Registry,
+        tick_s: float = TICK_S,
+        far: Ration | None = None,
+    ) -> None:
+        self.reader, self._registry, self._tick_s, self._far = reader, registry, tick_s, far
+        self.missed = 0
+        """The gateway was away until this entry. If its whole data centre was, the replica there is
+        behind too, and all its gateways would read across the links at once. So that is paced."""
+        self._waiting: dict[asyncio.Future[Page], _Want] = {}  # longest first
+        self._expected = WeakKeyDictionary[object, _Want]()  # by client
         self._large: set[str] = set()  # operators
         self._serving: asyncio.Task[None] | None = None
 
-    def page(self, operator: str, after: int) -> asyncio.Future[Page]:
-        """A page of what follows that entry, or `Trimmed`. Cancel it to leave the queue."""
-        wanted: asyncio.Future[Page] = asyncio.get_running_loop().create_future()
-        self._waiting[wanted] = operator, after
+    def page(self, operator: str, after: int, client: object = None) -> asyncio.Future[Page]:
+        """A page of what follows that entry, or `Trimmed`. Cancel it to leave the queue.
+
+        `client` is anything that stands for the one who asks, for as long as that may ask again.
+        """
+        loop, last = (
+            asyncio.get_running_loop(),
+            self._expected.pop(client, None) if client else None,
+        )
+        wanted: asyncio.Future[Page] = loop.create_future()
+        self._waiting[wanted] = _Want(operator, after, client, not last or loop.time() <= last.due)
         wanted.add_done_callback(self._leave)
         if self._serving is None or self._serving.done():
             self._serving = asyncio.create_task(self._serve())
@@ -61,24 +92,31 @@ class Backlog:
             await asyncio.sleep(_GATHER_S)
             if not self._waiting:
                 return
-            query = self._next_query()
-            try:
-                page = Page(query, await self.reader.read(query))
-            except (Trimmed, FormatError) as error:
-                for wanted, (_, after) in self._waiting.items():
-                    if after == query.after and not wanted.done():
-                        wanted.set_exception(error)
+            if not (query := self._next_query()):
                 continue
-            served = {
-                wanted: operator
-                for wanted, (operator, after) in self._waiting.items()
-                if query.operators.get(operator, math.inf) <= after <= page.last
-                and not wanted.done()
-            }
-            share_out([page], self._registry, Counter(served.values()))
-            self._note_sizes(page)
-            for wanted in served:
-                wanted.set_result(page)
+            try:
+                far = self._far if query.after < self.missed else None
+                self._hand_out(Page(query, await self.reader.read(query, far)))
+            except (Trimmed, FormatError) as error:
+                for wanted, want in self._waiting.items():
+                    if want.after == query.after and not wanted.done():
+                        wanted.set_exception(error)
+
+    def _hand_out(self, page: Page) -> None:
+        served = {
+            wanted: want
+            for wanted, want in self._waiting.items()
+            if page.query.operators.get(want.operator, math.inf) <= want.after <= page.last
+            and not wanted.done()
+        }
+        share_out([page], self._registry, Counter(want.operator for want in served.values()))
+        self._note_sizes(page)
+        made_in_s = (page.last - page.query.after) * self._tick_s
+        due = asyncio.get_running_loop().time() + made_in_s / LEAST_PACE
+        for wanted, want in served.items():
+            wanted.set_result(page)
+            if want.client and self.reader.is_only_in_log(page.last):
+                self._expected[want.client] = want._replace(after=page.last, client=None, due=due)
 
     def _note_sizes(self, page: Page) -> None:
         for part in page.excerpt.parts[-1:]:
@@ -87,12 +125,22 @@ class Backlog:
                 is_large = len(rows) * row_bytes > ANSWER_BYTES / 2
                 (self._large.add if is_large else self._large.discard)(operator)
 
-    def _next_query(self) -> Query:
-        first, longest = next(iter(self._waiting.values()))
-        near = [
-            (operator, after)
-            for operator, after in self._waiting.values()
-            if after >= longest - NEAR_TICKS and (operator in self._large) == (first in self._large)
-        ]
-        operators = dict(sorted(near, reverse=True))  # an operator's rearmost client counts
-        return Query(min(operators.values()), operators)
+    def _next_query(self) -> Query | None:
+        """For the client that has waited longest, of those that wait for no other."""
+        now, large = asyncio.get_running_loop().time(), self._large
+        awaited = {
+            (want.operator in large, want.after)
+            for want in self._expected.values()
+            if want.keeps_pace and now < want.due
+        }
+        for first in self._waiting.values():
+            kind, least = first.operator in large, first.after - NEAR_TICKS
+            if not any(own == kind and least <= after <= first.after for own, after in awaited):
+                near = [
+                    (want.operator, want.after)
+                    for want in self._waiting.values()
+                    if want.after >= least and (want.operator in large) == kind
+                ]
+                operators = dict(sorted(near, reverse=True))  # an operator's rearmost client counts
+                return Query(min(operators.values()), operators)
+        return None

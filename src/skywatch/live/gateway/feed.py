@@ -4,16 +4,20 @@ It works in rounds: gather the shards' answers, share them out, and wake the str
 """
 
 import asyncio
+import contextlib
+import math
 from collections import Counter, deque
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
+from skywatch.cluster.config import Role
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.node import Node
 from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.steps import Position
+from skywatch.history.archive.ration import Ration
 from skywatch.live.delivery.excerpts import DELAYED_S, UNKNOWN, Part, Query, Watermark
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.stages import DELIVERY
@@ -22,6 +26,7 @@ from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.limits import limited
 from skywatch.live.gateway.pages import Page, share_out
+from skywatch.storage.log import Log
 
 LONGEST_ROUND_S: Final = 0.4
 """Each round sends a status, which is due every second."""
@@ -34,6 +39,7 @@ _GATHER_S: Final = 0.2  # from a round's first answer; a slower shard's goes int
 _EARLY_S, _BETWEEN_QUERIES_S = 0.2, 0.15
 _SKIP_S: Final = 20.0  # further behind, the feed goes to the newest tick and leaves a backlog
 _WATCH_S: Final = 30.0
+_FIRST_STANDS_S: Final = 10.0
 
 
 class Ring:
@@ -100,6 +106,8 @@ class Feed:
         self.following: dict[Place, Follower] = {}  # the open verdict streams
         self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
         self._backlogs: dict[str, Backlog] = {}
+        self._far = Ration(self._neighbours)
+        self._firsts: dict[str, tuple[float, asyncio.Task[int]]] = {}  # by log; when, and which
         self.elsewhere = 0.0  # the furthest `judged_through` that another gateway has told of
         self.sent_after_s: list[float] = []  # each tick's age, as a stream sent it in this round
         self.generation = 0
@@ -116,6 +124,8 @@ class Feed:
             if any(ends):
                 break
         self._begin(Position(generation, [max(end - 1, 0) for end in ends]))  # it may be a seal
+        for shard, end in enumerate(ends):
+            self.backlog(generation, shard).missed = end
         if generation and min(ends) < KEEP_S / TICK_S:
             for shard in range(self._node.newest_layout.shard_counts[generation - 1]):
                 self._before[generation - 1, shard] = await self._end(generation - 1, shard) - 1
@@ -142,8 +152,15 @@ class Feed:
         node, log = self._node, shard_log(generation, shard)
         if log not in self._backlogs:
             reader = ShardReader(node.store, log, node.machine)
-            self._backlogs[log] = Backlog(reader, node.registry)
+            self._backlogs[log] = Backlog(reader, node.registry, node.layout.tick_s, self._far)
         return self._backlogs[log]
+
+    async def first(self, log: Log) -> int:
+        """Its first entry, as it lately was. To ask takes whole entries from several replicas."""
+        asked_at, asking = self._firsts.get(log.name, (-math.inf, None))
+        if not asking or (asking.done() and self.now() > asked_at + _FIRST_STANDS_S):
+            _, asking = self._firsts[log.name] = self.now(), asyncio.create_task(log.first())
+        return await asyncio.shield(asking)
 
     async def recent(self, operator: str, seconds: float) -> list[Outcome]:
         """The operator's rows of at least the last so many seconds, in order within each shard."""
@@ -205,6 +222,12 @@ class Feed:
     def partial(self) -> bool:
         return any(ring.partial for ring in self.rings)
 
+    def _neighbours(self) -> int:
+        """The gateways of this data centre."""
+        layout = self._node.newest_layout
+        domains = [layout.domains[each.machine] for each in layout.with_role(Role.GATEWAY)]
+        return domains.count(self._node.domain)
+
     def _operators(self, shard: int) -> set[str]:
         """Not those whose streams are so far behind that the page would be dropped unsent."""
         near = self.rings[shard].last - SEND_S / self._node.newest_layout.tick_s
@@ -218,10 +241,16 @@ class Feed:
         """It asks just before a tick is due, and the writer answers once it has committed that."""
         ring, node, clock = self.rings[shard], self._node, asyncio.get_running_loop().time
         await asyncio.sleep(ring.due - clock())
-        far_behind = ring.pages and self.now() - ring.issued > _SKIP_S
-        operators = {} if far_behind else dict.fromkeys(self._operators(shard), ring.last)
-        query, asked = Query(ring.last, operators, known=ring.issued * bool(operators)), clock()
-        page = Page(query, await self.backlog(self.generation, shard).reader.read(query))
+        backlog, page = self.backlog(self.generation, shard), None
+        while not page:  # what was asked before an outage is not what is wanted after it
+            far_behind = ring.pages and self.now() - ring.issued > _SKIP_S
+            operators = {} if far_behind else dict.fromkeys(self._operators(shard), ring.last)
+            query, asked = Query(ring.last, operators, known=ring.issued * bool(operators)), clock()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_SKIP_S):
+                    page = Page(query, await backlog.reader.read(query))
+        if far_behind:
+            backlog.missed = page.last
         if not page.excerpt.more:
             ring.due = asked + (_BETWEEN_QUERIES_S if operators else LONGEST_ROUND_S)
             if operators and page.watermark.issued > ring.issued:

@@ -69,7 +69,7 @@ class Gateway:
 
     def cut_off(self) -> bool:
         """Whether storage is out of reach. Ticks must have stopped too, or it may just be busy."""
-        return not self.node.store.bus.connected and self.feed.silent_s() > _CUT_OFF_S
+        return self.feed.silent_s() > _CUT_OFF_S and not self.node.store.bus.connected
 
     @contextlib.asynccontextmanager
     async def patience(self, seconds: float = PATIENCE_S) -> AsyncIterator[None]:

@@ -55,12 +55,17 @@ class Line:
             cutting_off.cancel()
         self._blocked_s = self._clock() - began
 
-    def behind_s(self) -> float:
-        """How long what is written waits: buffers here can hold many seconds of a stream."""
-        taken = self._written - self._queued_bytes()
-        while self._writes and self._writes[0][1] <= taken:
-            self._writes.popleft()
-        return max(self._clock() - self._writes[0][0] if self._writes else 0.0, self._blocked_s)
+    def behind_s(self, harmless_s: float) -> float:
+        """How long what is written waits: buffers here can hold many seconds of a stream.
+
+        It is overstated by up to `harmless_s`, which spares most polls a system call.
+        """
+        now, writes = self._clock(), self._writes
+        if writes and now - writes[0][0] > harmless_s:
+            taken = self._written - self._queued_bytes()
+            while writes and writes[0][1] <= taken:
+                writes.popleft()
+        return max(now - writes[0][0] if writes else 0.0, self._blocked_s)
 
     def _cut_off(self) -> None:
         if self._transport:

@@ -43,7 +43,7 @@ async def _settle_shard(gateway: Gateway, place: Place, shard: int) -> None:
         raise web.HTTPBadRequest(text=_FOREIGN)
     if generation == feed.generation and after >= feed.rings[shard].last - KEEP_TICKS:
         return
-    first = await log.first()
+    first = await (log.first() if place.since else feed.first(log))
     if place.since:
         after = max(after, await _last_before(log, place.since, max(first, after + 1)))
         place.advance(shard, after)
@@ -59,7 +59,7 @@ async def _in_feed(feed: Feed, generation: int, shard: int, number: int) -> bool
 
 async def _is_tick(log: Log, number: int) -> bool:
     """Whether that entry exists, and is not the seal. Only a doubt costs a write."""
-    if (last := await log.last_hint()) < number:
+    if (last := await log.reached(number + 1)) < number:
         last = await log.last()
     if number == last > 0:
         return not decode_progress((await log.get(last)).data).successors

@@ -7,7 +7,7 @@ So a client still learns of an outage, and one whose access was revoked learns n
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterator
-from typing import Protocol
+from typing import ClassVar, Protocol
 
 from aiohttp import web
 from prometheus_client import Gauge
@@ -26,6 +26,9 @@ _STREAMS = Gauge("skywatch_streams", "Streams that are open", ["path"])
 
 
 class Stream(Protocol):
+    HARMLESS_S: ClassVar[float]
+    """A wait in the line that is no longer than this need not be known exactly."""
+
     def poll(self, behind_s: float) -> bytes: ...
     def stalled(self) -> bytes: ...
     async def pause(self) -> None: ...
@@ -76,8 +79,10 @@ class Sender:
 
     async def _send_all(self, stream: Stream, settling: asyncio.Task[None]) -> None:
         gateway, line = self._gateway, Line(self._request, self.response)
+        registry, token, version = gateway.node.registry, gateway.token_of(self._token), -1
         while not self._should_move():
-            gateway.token_of(self._token)
+            if version != registry.version or token.has_expired(gateway.node.now()):
+                token, version = gateway.token_of(self._token), registry.version
             if not settling.done():
                 await line.send(stream.stalled())
                 await asyncio.wait([settling], timeout=HEARTBEAT_S)
@@ -86,7 +91,7 @@ class Sender:
                 await asyncio.sleep(HEARTBEAT_S)
             else:
                 settling.result()
-                await line.send(stream.poll(line.behind_s()))
+                await line.send(stream.poll(line.behind_s(stream.HARMLESS_S)))
                 await stream.pause()
         await line.send(stream.stalled())
 

@@ -1,40 +1,61 @@
 """Compiled writers of JSON's pieces. Each writes into `out` at a place, and returns the next.
 
-One that writes a number may also change the seven bytes after it.
+One that writes digits may also change the seven bytes after them.
 """
 
-import numpy as np
+from typing import Any
 
+import numpy as np
+from numba import config, extending, types
+from numba.core import cgutils
+
+from skywatch.base.bits import lowest_bit
 from skywatch.base.jit import Array, inner
 
-_HEX = np.frombuffer(b"0123456789abcdef", np.uint8)
+_COMPILED = not config.DISABLE_JIT
+_HEX_PAIRS = np.frombuffer(bytes(range(256)).hex().encode(), "<u2")
 _FOURS = np.frombuffer(b"".join(b"%04d" % each for each in range(10_000)), "<u4")
-_TENS = 10 ** np.arange(20, dtype=np.uint64)
+_TENS = 10 ** np.arange(9, dtype=np.uint64)
+_FOUR, _EIGHT = np.uint64(10**4), np.uint64(10**8)  # as constants, so that nothing is divided
+_ZEROS, _LAST_DIGIT = np.uint64(0x3030_3030_3030_3030), np.uint64(1 << 56)
 _ZERO, _MOST_UNITS = ord("0"), 2.0**53
 
 
 @inner
 def put(out: Array, at: int, text: bytes | Array) -> int:
-    for index in range(len(text)):
-        out[np.uint64(at + index)] = text[index]  # an index that has no sign needs no test
+    if _COMPILED:
+        _copy(out, at, text)
+    else:
+        out[at : at + len(text)] = np.frombuffer(text, np.uint8)
     return at + len(text)
 
 
 @inner
 def put_hex(out: Array, at: int, data: Array) -> int:
-    for byte in data:
-        out[np.uint64(at)], out[np.uint64(at + 1)] = _HEX[byte >> 4], _HEX[byte & 15]
-        at += 2
-    return at
+    for index in range(len(data)):
+        _put_word(out, at + 2 * index, np.uint64(_HEX_PAIRS[data[index]]))
+    return at + 2 * len(data)
 
 
 @inner
 def put_integer(out: Array, at: int, value: int) -> int:
-    at, size = put(out, at, b"-") if value < 0 else at, np.uint64(abs(value))
-    digits = 14 if size >= _TENS[13] else 1  # as most receptions' ids have
-    while size >= _TENS[digits]:
-        digits += 1
-    return _put_digits(out, at, size, digits)
+    if value < 0:
+        at = put(out, at, b"-")
+    return put_unsigned(out, at, np.uint64(abs(value)))
+
+
+@inner
+def put_unsigned(out: Array, at: int, value: np.uint64) -> int:
+    if value < _EIGHT:
+        return _put_leading(out, at, value)
+    upper = value // _EIGHT
+    if upper < _EIGHT:  # as a reception's id is
+        at = _put_leading(out, at, upper)
+    else:
+        at = _put_leading(out, at, upper // _EIGHT) + 8
+        _put_word(out, at - 8, _eight(upper % _EIGHT))
+    _put_word(out, at, _eight(value - upper * _EIGHT))
+    return at + 8
 
 
 @inner
@@ -44,31 +65,63 @@ def put_decimal(out: Array, at: int, value: float, places: int) -> int:
     if not units < _MOST_UNITS:
         return put(out, at, b"null")
     whole, rest = np.uint64(units) // _TENS[places], np.uint64(units) % _TENS[places]
-    at = put_integer(out, put(out, at, b"-") if np.signbit(value) else at, np.int64(whole).item())
+    out[np.uint64(at)] = ord("-")
+    at = put_unsigned(out, at + np.signbit(value), whole)
     if not places:
         return at
-    end = _put_digits(out, put(out, at, b"."), rest, places)
-    while end > at + 2 and out[end - 1] == _ZERO:
+    _put_word(out, put(out, at, b"."), _eight(rest) >> np.uint64(64 - 8 * places))
+    end = at + 1 + places
+    while end > at + 2 and out[np.uint64(end - 1)] == _ZERO:
         end -= 1
     return end
 
 
 @inner
-def _put_digits(out: Array, at: int, rest: np.uint64, digits: int) -> int:
-    if digits > 16:
-        at = _put_eight(out, at, rest // _TENS[16], digits - 16)
-        rest, digits = rest % _TENS[16], 16
-    if digits > 8:
-        at = _put_eight(out, at, rest // _TENS[8], digits - 8)
-        rest, digits = rest % _TENS[8], 8
-    return _put_eight(out, at, rest, digits)
+def _put_leading(out: Array, at: int, value: np.uint64) -> int:
+    """Up to eight digits, with no branch on how many."""
+    word = _eight(value)
+    zeros = lowest_bit(np.int64(word ^ _ZEROS | _LAST_DIGIT).item()) >> 3
+    _put_word(out, at, word >> np.uint64(8 * zeros))
+    return at + 8 - zeros
 
 
 @inner
-def _put_eight(out: Array, at: int, value: np.uint64, digits: int) -> int:
-    """Up to eight digits. It writes eight bytes however few those are, which takes one store."""
-    word = _FOURS[value // _TENS[4]] | _FOURS[value % _TENS[4]] << np.uint64(32)
-    word >>= np.uint64(64 - 8 * digits)
-    for index in range(8):
-        out[np.uint64(at + index)] = word >> np.uint64(8 * index) & np.uint64(255)
-    return at + digits
+def _eight(value: np.uint64) -> np.uint64:
+    """Its eight digits, the first in the lowest byte."""
+    upper = value // _FOUR
+    return np.uint64(_FOURS[upper]) | np.uint64(_FOURS[value - upper * _FOUR]) << np.uint64(32)
+
+
+@inner
+def _put_word(out: Array, at: int, word: np.uint64) -> None:
+    if _COMPILED:
+        _store(out, at, word)
+    else:
+        put(out, at, int(word).to_bytes(8, "little"))
+
+
+def _address(context: Any, builder: Any, kind: Any, array: Any, at: Any) -> Any:
+    return builder.gep(context.make_array(kind)(context, builder, array).data, [at])
+
+
+@extending.intrinsic  # type: ignore[untyped-decorator]
+def _store(_context: Any, out: Any, at: Any, word: Any) -> Any:
+    def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> None:
+        address = _address(context, builder, out, *arguments[:2])
+        builder.store(arguments[2], builder.bitcast(address, arguments[2].type.as_pointer()), 1)
+
+    return types.void(types.uint8[::1], types.int64, types.uint64), generate
+
+
+@extending.intrinsic  # type: ignore[untyped-decorator]
+def _copy(_context: Any, out: Any, at: Any, text: Any) -> Any:
+    """A constant's takes a few stores. As a loop it would first test its length and overlap."""
+
+    def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> None:
+        source = context.make_array(text)(context, builder, arguments[2])
+        address = _address(context, builder, out, *arguments[:2])
+        cgutils.raw_memcpy(builder, address, source.data, source.nitems, 1)
+
+    if text.layout != "C" or text.dtype != types.uint8:
+        return None
+    return types.void(types.uint8[::1], types.int64, text), generate

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import sys
+from typing import ClassVar
 
 import msgspec
 
@@ -32,6 +33,8 @@ class _Cursor:
 
 
 class VerdictStream:
+    HARMLESS_S: ClassVar[float] = _STATUS_S
+
     def __init__(self, feed: Feed, operator: str, place: Place) -> None:
         self._feed, self._operator, self.place, self._since = feed, operator, place, place.since
         self._cursors = [*map(_Cursor, feed.watermarks(place.position))]
@@ -120,7 +123,7 @@ class VerdictStream:
             ring = feed.rings[shard]
             if (page := ring.after(self._operator, number)) or number >= ring.last:
                 return page
-        cursor.wanted = feed.backlog(generation, shard).page(self._operator, number)
+        cursor.wanted = feed.backlog(generation, shard).page(self._operator, number, cursor)
         cursor.wanted.add_done_callback(lambda _: self._news.set())
         return None
 

@@ -1,0 +1,123 @@
+"""Streams that are far behind read the log together, once, and gently if it is far away."""
+
+import asyncio
+import contextlib
+import random
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from skywatch.cluster.access import StoredRegistry
+from skywatch.cluster.config import NodeSpec, Role
+from skywatch.cluster.logs import REGISTRY, shard_log
+from skywatch.formats.steps import Position
+from skywatch.formats.tick import encode_tick
+from skywatch.history.archive import ration
+from skywatch.live.delivery import publisher, shards
+from skywatch.live.delivery.publisher import Publisher
+from skywatch.live.gateway.events import Place
+from skywatch.live.gateway.feed import Feed
+from skywatch.live.gateway.resuming import settle_place
+from skywatch.live.gateway.verdicts import VerdictStream
+from tests.live.delivery.outcomes import EAST, WEST, outcome, verdict
+from tests.live.gateway.rig import founding, make_layout, make_node, make_tick
+from tests.storage.log.fake import FakeLane, now, simulate
+
+TICKS, SHARDS, EACH = 400, 2, 20
+LAYOUT = make_layout(SHARDS)
+LAYOUT = replace(LAYOUT, nodes=[*LAYOUT.nodes, NodeSpec("gateway", Role.GATEWAY, 0, "b", {})])
+TICK = make_tick(outcome([verdict(n, at) for at in (WEST, EAST) for n in range(EACH)], issued=1.0))
+
+
+@pytest.fixture(autouse=True)
+def short_pages(monkeypatch):
+    monkeypatch.setattr(publisher, "KEEP_TICKS", 2)
+    monkeypatch.setattr(shards, "READ_TICKS", 10)
+
+
+@pytest.fixture
+def fetched(monkeypatch):
+    """Each of the shards' records that a replica has sent."""
+    records, fetch = [], FakeLane.fetch
+
+    async def counting(lane, *asked):
+        found = await fetch(lane, *asked)
+        records.extend(raw for _, raw in found or () if len(raw) > len(encode_tick(TICK)) / 2)
+        return found
+
+    monkeypatch.setattr(FakeLane, "fetch", counting)
+    return records
+
+
+@contextlib.asynccontextmanager
+async def feed_after_the_ticks(world):
+    store, tasks = world.store("a"), []
+    await StoredRegistry(await store.ledger(REGISTRY)).edit(lambda _: founding(LAYOUT))
+    for shard in range(SHARDS):
+        writer = await (await store.log(shard_log(0, shard))).take_over()
+        published = Publisher(store.bus, writer.name, 0, "a")
+        for _ in range(TICKS):
+            published.add(await writer.append(encode_tick(TICK)), TICK)
+        tasks.append(asyncio.create_task(published.run()))
+    feed = Feed(node := await make_node(world.store("b"), LAYOUT, now))
+    await feed.find_end()
+    tasks.append(asyncio.create_task(feed.follow()))
+    await asyncio.sleep(1)
+    yield SimpleNamespace(feed=feed, node=node)
+    for task in tasks:
+        task.cancel()
+
+
+async def catch_up(gateway, operator, write_s, joins_s=0.0):
+    """Returns how long that took a client whose every write of verdicts takes `write_s()`."""
+    began, place, sent = now(), Place(LAYOUT, Position(0, [0] * SHARDS)), 0
+    await asyncio.sleep(joins_s)
+    with contextlib.closing(VerdictStream(gateway.feed, operator, place)) as stream:
+        await settle_place(gateway, place)
+        while min(place.position.numbers) < TICKS:
+            sent += (count := stream.poll(0.0).count(b'"frame"'))
+            await asyncio.sleep(write_s() if count else 0)
+            await stream.pause()
+    assert sent == TICKS * SHARDS * EACH
+    return now() - began
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_streams_of_uneven_speed_that_come_back_one_by_one_read_the_log_once(seed, fetched):
+    async def scenario(world):
+        chance = random.Random(seed)
+        async with feed_after_the_ticks(world) as gateway:
+            fetched.clear()
+            paces = (lambda n=n: chance.uniform(0, n / 100) for n in range(24))
+            named = zip(["west", "east"] * 12, paces, strict=True)
+            await asyncio.gather(*(catch_up(gateway, *each, chance.random() / 5) for each in named))
+
+    simulate(scenario, seed)
+    assert len(fetched) < 1.5 * TICKS * SHARDS
+
+
+def test_a_stream_that_cannot_keep_pace_is_left_behind():
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            alone_s = await catch_up(gateway, "west", lambda: 0)
+            slow = asyncio.create_task(catch_up(gateway, "east", lambda: 4))
+            assert await catch_up(gateway, "west", lambda: 0) < alone_s + 3
+            await slow
+
+    simulate(scenario, seed=0)
+
+
+@pytest.mark.parametrize(("is_far", "missed"), [(True, True), (True, False), (False, True)])
+def test_only_far_reads_of_what_the_gateway_missed_are_paced(monkeypatch, is_far, missed):
+    monkeypatch.setattr(FakeLane, "is_far", lambda *_: is_far)
+    monkeypatch.setattr(ration, "DATACENTER_BYTES_PER_S", len(encode_tick(TICK)) * SHARDS * 4)
+
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            for shard in range(SHARDS):
+                gateway.feed.backlog(0, shard).missed *= missed
+            return await catch_up(gateway, "west", lambda: 0)
+
+    took_s = simulate(scenario, seed=0)
+    assert took_s > 0.8 * TICKS / 4 if is_far and missed else took_s < 5
