@@ -12,6 +12,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.base.words import put_word, word_at
 from skywatch.core.intake.records import FRAME
 
 SHORTEST_FRAME_BYTES: Final = 11
@@ -19,6 +20,8 @@ _ESCAPE: Final = 0x1A
 _MODE_AC, _MODE_S_LONG = 0x31, 0x33
 _RECEIVER_ID: Final = 0xE3
 _STAMP_BYTES: Final = 7  # six of clock and one of signal
+_LONGEST_BYTES: Final = 23  # of a frame with no byte escaped
+_SEVEN_BYTES, _ONES = (1 << 56) - 1, 0x01_0101_0101_0101
 _UUID_FRAME = re.compile(rb"\x1a\xe4([!-~]{36})")
 
 
@@ -46,7 +49,12 @@ def parse_into(data: Array, frames: Array, source: int) -> tuple[int, int, int]:
     """
     count = at = 0
     while at + 1 < len(data):
-        kind, frame = data[at + 1], frames[count]
+        frame = frames[np.uint64(count)]
+        size = _read_plain(data, at, frame) if at + _LONGEST_BYTES <= len(data) else 0
+        if size:
+            frame.id, count, at = source, count + 1, at + size
+            continue
+        kind = data[at + 1]
         if data[at] != _ESCAPE or not (_MODE_AC <= kind <= _MODE_S_LONG or kind == _RECEIVER_ID):
             at += 2 if data[at] == _ESCAPE else 1  # the second of a doubled one starts nothing
             continue
@@ -66,9 +74,9 @@ def parse_into(data: Array, frames: Array, source: int) -> tuple[int, int, int]:
 @inner
 def _read_body(data: Array, at: int, length: int, frame: Record) -> tuple[int, bool]:
     """Returns where the body ends (-1 if it has not yet), and whether it was all there."""
-    if at + _STAMP_BYTES + 14 <= len(data) and _read_plain(data[at:], length, frame):
-        return at + _STAMP_BYTES + length, True
     stamp = 0
+    put_word(frame.data, 0, 0)
+    put_word(frame.data, 6, 0)
     for place in range(_STAMP_BYTES + length):
         if at >= len(data):
             return -1, False
@@ -89,14 +97,25 @@ def _read_body(data: Array, at: int, length: int, frame: Record) -> tuple[int, b
 
 
 @inner
-def _read_plain(body: Array, length: int, frame: Record) -> bool:
-    """The common case, in loops of fixed length with no branch. False if a byte is escaped."""
-    stamp = escapes = 0
-    for place in range(_STAMP_BYTES):
-        stamp = stamp << 8 | body[place]
-    for place in range(_STAMP_BYTES + 14):
-        escapes |= (body[place] == _ESCAPE) << place
-    for place in range(14):
-        frame.data[place] = body[_STAMP_BYTES + place] * (place < length)
-    frame.clock, frame.signal, frame.length = stamp >> 8, stamp & 0xFF, length
-    return not escapes & (1 << _STAMP_BYTES + length) - 1
+def _read_plain(data: Array, at: int, frame: Record) -> int:
+    """The common case: a Mode S frame with no byte escaped. Returns its size, or else 0.
+
+    It does not branch on the length, which the processor could not predict.
+    """
+    start, stamp = word_at(data, at) >> 48, word_at(data, at + 1) & _SEVEN_BYTES
+    is_long, front = start & 1, word_at(data, at + 8) & _SEVEN_BYTES
+    back = word_at(data, at + 15) & _SEVEN_BYTES & -is_long
+    escapes = _escapes_in(stamp) | _escapes_in(front) | _escapes_in(back)
+    if (start | 1) ^ (_ESCAPE << 8 | _MODE_S_LONG) | escapes:
+        return 0
+    frame.clock, frame.signal, frame.length = stamp >> 8, stamp & 0xFF, 7 + 7 * is_long
+    put_word(frame.data, 0, front << 8)
+    put_word(frame.data, 6, front << 56 | back)
+    return 16 + 7 * is_long
+
+
+@inner
+def _escapes_in(seven: int) -> int:
+    """Returns 0 if none of these bytes is one."""
+    differences = seven ^ _ESCAPE * _ONES
+    return (differences - _ONES) & ~differences & 0x80 * _ONES

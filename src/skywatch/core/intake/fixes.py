@@ -16,7 +16,9 @@ from skywatch.core.intake.clock import is_marker
 from skywatch.core.intake.frames import (
     POOR,
     UNGRADED,
+    address_of,
     big_endian,
+    body_of,
     grade_of_nacp,
     has_position,
     hash_of,
@@ -36,6 +38,8 @@ REMINDER_S: Final = 60
 _BUCKETS, _WAYS = 1 << 16, 4  # a newcomer takes the row in its bucket that is longest unheard
 _UNKNOWN, _ALOFT, _ON_GROUND, _ON_WHEELS = range(4)  # by a frame's type; by the ground switch
 _SAYS_GROUND, _SAYS_AIRBORNE = 4, 5  # in the capability field; its other values say neither
+_VELOCITY = 19  # its type code
+_NAMING_FORMATS = 1 << 11 | 1 << 17 | 1 << 18
 
 _FIX = np.dtype(
     [
@@ -49,6 +53,7 @@ _FIX = np.dtype(
     ],
     align=True,
 )
+_BUCKET_BYTES = _WAYS * _FIX.itemsize
 
 
 def new_table() -> Array:
@@ -59,7 +64,31 @@ def new_table() -> Array:
 @inner
 def warm(table: Array, frame: Record) -> None:
     """Fetch what this frame may soon need."""
-    prefetch(table[_bucket_of(big_endian(frame.data, 1, 4)), 0], 0, 1)
+    prefetch(table[_bucket_of(address_of(frame.data)), 0], 0, _BUCKET_BYTES)
+
+
+@inner
+def names_aircraft(frame: Record) -> bool:
+    """By its downlink format. Nothing here has any use for the others."""
+    return bool(_NAMING_FORMATS >> (frame.data[0] >> 3) & 1)
+
+
+@inner
+def is_routine(table: Array, frame: Record, is_witness: bool) -> bool:
+    """Whether it would change nothing and not be kept, whatever its CRC. Most frames are so.
+
+    It has no branch, since the processor could not predict which kind of frame is next.
+    """
+    address = address_of(frame.data) | (not is_witness) << 24
+    bucket, found = table[_bucket_of(address)], 0
+    for way in range(1, _WAYS):
+        found |= way * (bucket[way].address == address)
+    fix = bucket[found & _WAYS - 1]
+    unplaced_s = frame.server_time - (fix.placed - fix.lead_s * (frame.receiver != fix.feed))
+    is_placed = (unplaced_s <= UNPLACED_S) & (frame.server_time > fix.placed - UNPLACED_S)
+    is_flying = (fix.address == address) & (fix.whereabouts == _ALOFT) & is_placed
+    says_no_more = (frame.length == 7) | (frame.data[4] >> 3 == _VELOCITY)
+    return bool(is_flying & says_no_more & (not says_ground(frame.data[0])))
 
 
 @inner
@@ -101,7 +130,7 @@ def is_aloft(table: Array, frame: Record, is_witness: bool) -> bool:
 
 @inner
 def _is_nacp_wanted(fix: Record, frame: Record) -> bool:
-    grade, second = grade_of_nacp(big_endian(frame.data, 4, 11)), int(frame.server_time)
+    grade, second = grade_of_nacp(body_of(frame.data)), int(frame.server_time)
     if grade == UNGRADED:
         return False
     untold_s = (second - fix.nacp_told + 0x8000 & 0xFFFF) - 0x8000
@@ -147,7 +176,7 @@ def _bucket_of(address: int) -> int:
 @inner
 def _row_for(table: Array, frame: Record, is_witness: bool) -> Record:
     """Feeds that are no witnesses have rows of their own, so they hide nobody's frames."""
-    address, time = big_endian(frame.data, 1, 4) | (not is_witness) << 24, frame.server_time
+    address, time = address_of(frame.data) | (not is_witness) << 24, frame.server_time
     bucket = table[_bucket_of(address)]
     fix = bucket[0]
     for way in range(_WAYS):

@@ -76,10 +76,14 @@ class Sightings:
     def __init__(self) -> None:
         self.table: Array = np.zeros(_SMALLEST_TABLE, SIGHTING)
         self._tidied = 0.0
+        self._most = 0  # rows that may be taken
 
     def make_room(self, views: Array, more: int, now: float) -> None:
         """For this many new rows. Addresses that have left their feed's view are forgotten."""
-        crowded = 4 * (int(views["addresses"].sum()) + more) > 3 * len(self.table)
+        if 4 * (self._most + more) > 3 * len(self.table):  # counting reads every feed's row
+            self._most = int(views["addresses"].sum())
+        self._most += more
+        crowded = 4 * self._most > 3 * len(self.table)
         if crowded or now - self._tidied > IN_VIEW_S / 2:
             needed = 2 * (_forget(self.table, views) + more)
             table = np.zeros(max(1 << needed.bit_length(), _SMALLEST_TABLE), SIGHTING)

@@ -5,6 +5,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, inner, kernel
+from skywatch.base.words import word_at
 
 UNGRADED: Final = 0
 GOOD: Final = 1
@@ -92,6 +93,22 @@ def big_endian(data: Array, start: int, end: int) -> int:
     for place in range(start, end):
         value = value << 8 | data[place]
     return value
+
+
+@inner
+def head_of(data: Array) -> int:
+    return word_at(data, 0) >> 32 & 0xFFFF_FFFF
+
+
+@inner
+def address_of(data: Array) -> int:
+    return word_at(data, 0) >> 32 & 0xFF_FFFF
+
+
+@inner
+def body_of(data: Array) -> int:
+    """Of a long frame."""
+    return word_at(data, 3) & (1 << 56) - 1
 
 
 @inner

@@ -52,20 +52,19 @@ class Intake:
     def _pick(self, frames: Array, now: float) -> Batch:
         notes = np.empty(len(frames), passes.NOTE)
         keeps_nacp = edition.in_force >= 3  # engine 5 would take those frames for a lost fix
-        feeds, positions, identifications, others = passes.classify(
+        count, feeds, positions, identifications, others = passes.classify(
             frames, notes, self._fixes, self._feeds, keeps_nacp
         )
+        notes = notes[:count]
         self._make_room(feeds)
         receptions, squitters = np.zeros(positions, RECEPTION), np.zeros(identifications, SQUITTER)
         unplaced = np.zeros(others, RECEPTION)
         # Two passes, since the last frame of a flush shows how long the first one waited.
-        for start in range(0, len(frames), _FRAMES_AT_ONCE):
+        for start in range(0, count, _FRAMES_AT_ONCE):
             part, sightings = slice(start, start + _FRAMES_AT_ONCE), self._sightings
             most_new = min(positions + identifications + others, _FRAMES_AT_ONCE)
             sightings.make_room(self._feeds["seen"], most_new, now)
-            passes.follow_feeds(
-                frames[part], notes[part], self._feeds, self._radios, sightings.table
-            )
+            passes.follow_feeds(frames, notes[part], self._feeds, self._radios, sightings.table)
         named, kept = passes.pick(
             frames, notes, self._feeds, self._told, receptions, squitters, unplaced
         )

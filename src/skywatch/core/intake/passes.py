@@ -21,7 +21,15 @@ from skywatch.core.intake import (
 )
 from skywatch.core.intake.clock import is_marker, is_time
 from skywatch.core.intake.feeds import FEED
-from skywatch.core.intake.frames import big_endian, hash_of, is_identification, is_position_message
+from skywatch.core.intake.frames import (
+    address_of,
+    big_endian,
+    body_of,
+    hash_of,
+    head_of,
+    is_identification,
+    is_position_message,
+)
 from skywatch.core.intake.merging import is_merged
 from skywatch.core.intake.quarantine import Reason, impose
 from skywatch.core.intake.records import (
@@ -40,49 +48,80 @@ _UNTRIED_LAG_S = 0.3
 _SQUITTER_EVERY_S = 19.0  # every fourth of an aircraft's, since it sends one in about 5 s
 _WITNESSES = 3  # feeds that each is passed on from, so that one or two cannot rename an aircraft
 _FEED_BYTES, _PROBED_BYTES = FEED.itemsize, 2 * floods.SIGHTING.itemsize
-_AHEAD = 24  # frames, whose rows are fetched meanwhile
+_AHEAD = 24  # listed frames, whose rows are fetched meanwhile
+_NOTES_AHEAD = 12
 
 TOLD = np.dtype(
     [("key", "i8"), ("time", "f8"), ("feeds", "i4", _WITNESSES), ("count", "i4")], align=True
 )
-_PASSING, _OTHER, _POSITION, _IDENTIFICATION = range(4)
-"""Most frames are `_PASSING`: other frames from the middle of a flush, which are only counted."""
+_OTHER, _POSITION, _IDENTIFICATION = range(3)
 _BY_COUNTER = 2
 """In `unplaced`: a burst hides how long ago the last position was sent, so its counter tells."""
 NOTE = np.dtype(
-    [("epoch", "i4"), ("place", "i4"), ("kind", "u1"), ("flags", "u1"), ("unplaced", "u1")],
+    [
+        ("row", "u4"),  # of its frame
+        ("passed", "i4"),  # frames since the last note that show listening
+        ("epoch", "i4"),
+        ("place", "i4"),
+        *((name, "u1") for name in ("kind", "flags", "unplaced")),
+        ("is_inside", "?"),  # its flush, with a Mode S frame on either side
+    ],
     align=True,
 )
-"""What the first pass over the frames tells the second."""
+"""What the first pass over the frames tells the others. Most frames have none: other frames from
+the middle of a flush are only counted."""
 
 
 @kernel
 def classify(
     frames: Array, notes: Array, known: Array, fed: Array, keeps_nacp: bool
-) -> tuple[int, int, int, int]:
-    """Returns how many feeds, positions, identifications and unplaced frames there are."""
-    feeds = positions = identifications = unplaced = 0
-    for row, frame in enumerate(frames):
-        fixes.warm(known, frames[min(row + _AHEAD, len(frames) - 1)])
-        note, feeds = notes[row], max(feeds, frame.receiver + 1)
-        note.epoch, note.kind, note.flags, note.unplaced = lag.NO_EPOCH, _OTHER, 0, False
-        is_witness = frame.receiver >= len(fed) or _is_witness(fed[frame.receiver], frame)
+) -> tuple[int, int, int, int, int]:
+    """Returns how many notes, feeds, positions, identifications and unplaced frames there are."""
+    count = feeds = positions = identifications = unplaced = passed = 0
+    last, is_witness, is_late = _shortlist(frames, notes) - 1, True, False
+    for place, listed in enumerate(notes[: last + 1]):
+        fixes.warm(known, frames[notes[np.uint64(min(place + _AHEAD, last))].row])
+        frame, is_inside, passed = frames[listed.row], listed.is_inside, passed + listed.passed
+        if not is_inside:
+            feeds, is_known = max(feeds, frame.receiver + 1), frame.receiver < len(fed)
+            is_witness = not is_known or _is_witness(fed[frame.receiver], frame)
+            is_late = is_known and 0.0 < fed[frame.receiver].live < frame.server_time - lag.LIVE_S
+        elif not is_late and fixes.is_routine(known, frame, is_witness):
+            passed += _shows_listening(frame)
+            continue
+        note = notes[count]
+        note.kind, note.unplaced = _OTHER, False
         if frame.length == 14 and is_position_message(frame.data):
             note.kind, positions = _POSITION, positions + 1
             fixes.note_position(known, frame, is_witness)
-            continue
-        note.unplaced = fixes.is_unplaced(known, frame, is_witness, keeps_nacp)
-        live = fed[frame.receiver].live if frame.receiver < len(fed) else 0.0
-        if not note.unplaced and 0.0 < live < frame.server_time - lag.LIVE_S:
-            note.unplaced = _BY_COUNTER * fixes.is_aloft(known, frame, is_witness)
-        unplaced += note.unplaced > 0
-        if frame.length == 14 and is_identification(frame.data):
-            note.kind, identifications = _IDENTIFICATION, identifications + 1
-        elif 0 < row < len(frames) - 1 and not note.unplaced:
-            before, after = frames[row - 1], frames[row + 1]
-            inside = _is_same_flush(frame, before) & _is_same_flush(frame, after)
-            note.kind = _PASSING if inside else _OTHER
-    return feeds, positions, identifications, unplaced
+        else:
+            note.unplaced = fixes.is_unplaced(known, frame, is_witness, keeps_nacp)
+            if is_late and not note.unplaced:
+                note.unplaced = _BY_COUNTER * fixes.is_aloft(known, frame, is_witness)
+            unplaced += note.unplaced > 0
+            if frame.length == 14 and is_identification(frame.data):
+                note.kind, identifications = _IDENTIFICATION, identifications + 1
+            elif is_inside and not note.unplaced:
+                passed += _shows_listening(frame)
+                continue
+        note.row, note.passed, note.epoch, note.flags = listed.row, passed, lag.NO_EPOCH, 0
+        count, passed = count + 1, 0
+    return count, feeds, positions, identifications, unplaced
+
+
+@inner
+def _shortlist(frames: Array, notes: Array) -> int:
+    """Begin a note for each frame that names its aircraft, or is at an end of its flush."""
+    count, passed, follows, last = 0, 0, False, len(frames) - 1
+    for row, frame in enumerate(frames):  # with no branch, since none could be predicted
+        after, note = frames[np.uint64(min(row + 1, last))], notes[np.uint64(count)]
+        is_same = (frame.receiver == after.receiver) & (frame.server_time == after.server_time)
+        is_inside = follows & is_same & (after.length >= 7) & (row < last)
+        note.row, note.passed, note.is_inside = row, passed, is_inside
+        is_listed = fixes.names_aircraft(frame) | (not is_inside)
+        count, passed = count + is_listed, (passed + _shows_listening(frame)) * (not is_listed)
+        follows = is_same & (frame.length >= 7)
+    return count
 
 
 @inner
@@ -91,42 +130,33 @@ def _is_witness(feed: Record, frame: Record) -> bool:
 
 
 @inner
-def _is_same_flush(frame: Record, other: Record) -> bool:
-    same = (frame.receiver == other.receiver) & (frame.server_time == other.server_time)
-    return bool(same & (other.length >= 7))
-
-
-@inner
 def _shows_listening(frame: Record) -> bool:
     """Heartbeats are Mode A/C frames, and so is much of the noise from a radio with no antenna."""
-    return bool(frame.length >= 7 and not is_marker(frame.clock))
+    return bool((frame.length >= 7) & (not is_marker(frame.clock)))
 
 
 @inner
 def _key_of(frame: Record) -> int:
-    return floods.key_of(frame.receiver, big_endian(frame.data, 1, 4))
-
-
-@inner
-def _warm(frames: Array, row: int, feeds: Array) -> int:
-    """Fetch what a later frame will need. Returns that frame's row."""
-    ahead = min(row + _AHEAD, len(frames) - 1)
-    if frames[ahead].receiver != frames[ahead - 1].receiver:
-        prefetch(feeds[frames[ahead].receiver], 0, _FEED_BYTES)
-    return ahead
+    return floods.key_of(frame.receiver, address_of(frame.data))
 
 
 @kernel
 def follow_feeds(frames: Array, notes: Array, feeds: Array, radios: Array, table: Array) -> None:
-    for row, frame in enumerate(frames):
-        ahead = _warm(frames, row, feeds)
-        if notes[ahead].kind > _OTHER:
-            prefetch(table[keyed.home_of(table, _key_of(frames[ahead]))], 0, _PROBED_BYTES)
-        feed, note, reading_s = feeds[frame.receiver], notes[row], math.nan
+    fetched = -1
+    for place, note in enumerate(notes):
+        ahead = notes[min(place + _NOTES_AHEAD, len(notes) - 1)]
+        if frames[ahead.row].receiver != fetched:
+            fetched = frames[ahead.row].receiver
+            prefetch(feeds[fetched], 0, _FEED_BYTES)
+        key = _key_of(frames[ahead.row]) * (ahead.kind > _OTHER)
+        prefetch(table[keyed.home_of(table, key)], 0, _PROBED_BYTES)
+        frame, reading_s = frames[note.row], math.nan
+        feed = feeds[frame.receiver]
+        spans.note_rest_of_flush(feed.pace, feed.batch, frame.server_time, note.passed)
         if _shows_listening(frame):
             spans.note_arrival(feed.pace, frame.server_time, batches.period_s(feed.batch))
             note.place = batches.note_frame(feed.batch, frame.server_time)
-            if note.kind != _PASSING and is_time(frame.clock):
+            if is_time(frame.clock):
                 reading_s = _follow_counter(frame, feed, radios[frame.receiver], note)
         if note.kind > _OTHER:
             note.flags = _meter(frame, feed, table, reading_s if note.kind == _POSITION else -1.0)
@@ -207,7 +237,7 @@ def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
 def _count(frame: Record, feed: Record, sighting: Record, reading_s: float) -> int:
     if is_marker(frame.clock):
         return 0
-    body = big_endian(frame.data, 4, 11)
+    body = body_of(frame.data)
     is_next = feed.seen.address == sighting.key & 0xFFFFFF
     return repeats.count(sighting.last, feed, frame, body, reading_s, is_next)
 
@@ -224,11 +254,9 @@ def pick(
 ) -> tuple[int, int]:
     """Fills in every reception. Returns how many squitters and unplaced frames are passed on."""
     picked = named = kept = 0
-    for row, frame in enumerate(frames):
-        _warm(frames, row, feeds)
-        if notes[row].kind == _PASSING:
-            continue
-        feed, note, lag_s, flags = feeds[frame.receiver], notes[row], 0.0, HEARSAY
+    for note in notes:
+        frame = frames[note.row]
+        feed, lag_s, flags = feeds[frame.receiver], 0.0, HEARSAY
         if _shows_listening(frame):
             lag_s, flags = _judge(frame, feed, note)
             if not flags & BACKLOG:
@@ -288,14 +316,14 @@ def _stored(lag_s: float) -> float:
 def _copy(frame: Record, lag_s: float, flags: int, reception: Record) -> None:
     reception.id, reception.receiver = frame.id, frame.receiver
     reception.server_time, reception.clock = frame.server_time, frame.clock
-    reception.head, reception.body = big_endian(frame.data, 0, 4), big_endian(frame.data, 4, 11)
+    reception.head, reception.body = head_of(frame.data), body_of(frame.data)
     reception.signal, reception.lag_s, reception.flags = frame.signal, lag_s, flags
 
 
 @inner
 def _identify(frame: Record, feed: Record, told: Array, squitter: Record) -> bool:
     """Fill in the squitter, unless enough equal ones were passed on lately."""
-    head, body = big_endian(frame.data, 0, 4), big_endian(frame.data, 4, 11)
+    head, body = head_of(frame.data), body_of(frame.data)
     key = hash_of(head, body) + (feed.on_probation << 40)  # newcomers take the next row
     last = told[key >> 40 & len(told) - 1]
     if last.key != key or frame.server_time - last.time >= _SQUITTER_EVERY_S:

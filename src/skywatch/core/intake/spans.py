@@ -23,6 +23,8 @@ _LONGEST_FLUSH_S = 0.6
 _THINNING_S = 2.25  # it drops every other chunk for 2 s after that was last full
 _USUAL_S = 60.0  # over which a feed's usual flow is measured
 _EBB, _EBB_PER_S = 0.1, 50.0  # a share of that flow, or frames, that traffic alone may take away
+_MEMORY = 200  # frames, of `gap_s`
+_FADING = np.cumprod(np.append(1.0, np.full(4095, 1 - 1 / _MEMORY)))
 
 PACE = np.dtype(
     [
@@ -66,11 +68,22 @@ def note_arrival(pace: Record, time: float, batch_s: float) -> None:
         pace.burst_s -= 2.0 * gap
     pace.burst_s = min(pace.burst_s + pace.gap_before_s * pace.draining, 2.0 * _BURST_S)
     pace.arrived, pace.uncounted = time, pace.uncounted + 1
-    pace.frames = min(pace.frames + 1, 200)
+    pace.frames = min(pace.frames + 1, _MEMORY)
     if pace.frames == 1:
         pace.gap_s, pace.counted_at = _LONGEST_BREAK_S / _BREAK_GAPS, time
     elif not in_burst(pace):
         pace.gap_s += (min(gap, _LONGEST_BREAK_S) - pace.gap_s) / pace.frames
+
+
+@inner
+def note_rest_of_flush(pace: Record, batch: Record, time: float, count: int) -> None:
+    """Take in so many more frames that came at one time. A steady feed's need only be counted."""
+    while count and not (pace.drained_at < time == pace.arrived and pace.frames == _MEMORY):
+        note_arrival(pace, time, batches.period_s(batch))
+        batches.note_frame(batch, time)
+        count -= 1
+    pace.gap_s *= _FADING[count] if count < len(_FADING) else 0.0
+    pace.uncounted, batch.frames = pace.uncounted + count, batch.frames + count
 
 
 @inner
