@@ -97,7 +97,7 @@ def _record(simulation: Simulation, out: Path) -> None:
             record_soon(frames)
             tell_soon(messages)
             count += len(frames)
-    click.echo(f"Wrote {count:,} frames, with {len(simulation.episodes):,} attacks, to {out}.")
+    click.echo(f"Wrote {count:,} frames, with {len(simulation.episodes):,} attacks, to {out}")
 
 
 def _feed(

@@ -40,6 +40,10 @@ async def test_an_event_is_named_by_its_airspace_and_a_route_through_it_is_affec
         await expect(page.locator("#event")).to_contain_text(words)
     await expect(page.locator("#map .name.sector").first).to_have_text("<Hígh> A) @here")
     await expect(page.locator("#map .name.fir")).to_have_text(["EBBU", "LFFF"])
+    drops = "names => names.map(name => name.getBoundingClientRect().top)"
+    await page.evaluate("document.getElementById('map').classList.add('names-sector')")
+    upper, lower = sorted(await page.locator("#map .name.sector").evaluate_all(drops))
+    assert lower - upper >= 12  # the two share an outline
     await page.get_by_role("button", name="Report").click()
     await expect(page.locator("#report pre")).to_contain_text("SECTORS IN AREA")
 
@@ -47,6 +51,9 @@ async def test_an_event_is_named_by_its_airspace_and_a_route_through_it_is_affec
     await page.get_by_label("Route").fill("lfpg\nSOUTH 47, 5, FL350\n53 5 350")
     await page.get_by_role("button", name="Check").click()
     await expect(page.locator("#route .badge")).to_have_text(["unknown", "affected"])
+    await expect(page.locator("#route p.affected").first).to_contain_text(
+        "Interference now; coverage unknown"
+    )
     await page.get_by_label("Route").fill("47 5\n53 5 350")
     await page.get_by_role("button", name="Check").click()
     await expect(page.locator("#route .problem")).to_contain_text("Waypoint 1 needs")
@@ -145,3 +152,7 @@ async def test_anybody_can_see_the_public_map_once_it_is_published(opened):
     await rig.edit(edits.configure(rig.registry, public_map_after_hours=24))
     await page.reload()
     await expect(page.locator("#said")).to_contain_text("1 cell was often affected")
+    header, chart = [await page.locator(part).bounding_box() for part in ("header", "#map")]
+    assert header["y"] == 0
+    assert chart["width"] == page.viewport_size["width"]
+    assert chart["height"] > 0.8 * page.viewport_size["height"]

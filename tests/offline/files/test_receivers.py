@@ -1,3 +1,5 @@
+import gzip
+
 import pytest
 
 from skywatch.base.errors import InputError
@@ -75,6 +77,13 @@ def test_an_error_names_the_file_row_and_cause_but_no_secret(tmp_path, text, cau
 def test_another_encoding_is_refused_with_the_remedy(tmp_path, encoding):
     with pytest.raises(InputError, match="CSV UTF-8"):
         read(tmp_path, CLEAN, encoding)
+
+
+def test_a_compressed_file_is_refused_with_the_remedy(tmp_path):
+    path = tmp_path / "receivers.csv.gz"
+    path.write_bytes(gzip.compress(CLEAN.encode()))
+    with pytest.raises(InputError, match="decompress it"):
+        read_receivers(path)
 
 
 @pytest.mark.parametrize(("rows", "closed_in"), [(100, None), (100, 60), (12, None), (5000, None)])

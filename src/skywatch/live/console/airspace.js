@@ -13,6 +13,7 @@ const STYLES = {
   sector: { color: "#5d7188", weight: 0.8, dashArray: "5 4" },
   route: { color: "#4a6a96", weight: 0.8 },
 };
+const LINE_PX = 13;
 const TITLES = { fir: "FIRs", sector: "Sectors", route: "Routes" };
 
 /** Keeps it drawn as the administrator changes it. */
@@ -28,18 +29,24 @@ export async function drawAirspace(api, { map, centre }) {
   for (;;) {
     const found = await api.request("airspace.geojson", { timeoutMs: ANSWER_MS }).catch(() => null);
     if (found) group.clearLayers();
-    for (const feature of found?.features ?? []) group.addLayer(layerOf(feature, centre));
+    const stacks = new Map();
+    for (const feature of found?.features ?? []) group.addLayer(layerOf(feature, centre, stacks));
     await pause(found ? EVERY_MS : RETRY_MS);
   }
 }
 
-function layerOf(feature, centre) {
+/** `stacks` counts the outlines so far, so that sectors above one another get a line each for their names. */
+function layerOf(feature, centre, stacks) {
   const { kind, id } = feature.properties;
   const style = { ...STYLES[kind], fill: false };
   const coordsToLatLng = ([lon, lat]) => L.latLng(lat, near(lon, centre));
   const layer = L.GeoJSON.geometryToLayer(feature, { ...style, coordsToLatLng, interactive: false });
   const name = Object.assign(document.createElement("span"), { textContent: id });
-  return layer.bindTooltip(name, { permanent: true, direction: "center", className: `name ${kind}` });
+  const outline = layer.getBounds().toBBoxString();
+  const line = stacks.get(outline) ?? 0;
+  stacks.set(outline, line + 1);
+  const offset = [0, line * LINE_PX];
+  return layer.bindTooltip(name, { permanent: true, direction: "center", offset, className: `name ${kind}` });
 }
 
 /** For `facts`. */

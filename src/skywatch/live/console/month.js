@@ -74,7 +74,7 @@ function figures(own, before) {
     facts([
       ["Flights", `${count(all.flights)} affected; ${count(before.all.flights)} in the month before`],
       ["Spells", `${count(all.spells)}, of ${count(all.minutes)} minutes in all`],
-      ["Events", `${events.jamming} of jamming, and ${events.spoofing} of spoofing`],
+      ["Events", `${events.jamming} with jamming, and ${events.spoofing} of spoofing alone`],
     ]),
     html("h4", {}, "Flights affected each day"),
     bars(own.days, all.daily.flights, 680, 130, true),

@@ -14,6 +14,14 @@ const WORDS = {
   thin: "Thinly covered",
   clear: "Covered, and none seen",
 };
+// Interference outranks coverage, so that a stretch with both needs the second in words.
+const ALSO = {
+  thin: "; thinly covered",
+  blind: "; also blind",
+  lost: "; also blind",
+  unknown: "; coverage unknown",
+  outside: "; coverage unknown",
+};
 
 export class RoutePage {
   constructor(app, address) {
@@ -73,6 +81,7 @@ function legCard({ from, to, state, stretches }) {
       "p",
       { class: each.state },
       `${Math.round(each.from_nm)} to ${Math.round(each.to_nm)} NM: ${WORDS[each.state]}`,
+      each.state.endsWith("affected") && ALSO[each.coverage],
       each.area_events.map((event) => [" ", link({ event }, "(event)")]),
     );
   return html(

@@ -147,7 +147,9 @@ def read_csv(path: Path, names: Sequence[str], optional: Sequence[str] = ()) -> 
                 }
                 yield Rows(path, columns, numbering, decimal_comma)
     except UnicodeDecodeError as error:
-        raise InputError(f'{path} is not UTF-8 text; save it as "CSV UTF-8"') from error
+        is_packed = path.suffix.lower() in {".gz", ".zst", ".xz", ".bz2", ".zip"}
+        remedy = "decompress it" if is_packed else 'save it as "CSV UTF-8"'
+        raise InputError(f"{path} is not UTF-8 text; {remedy}") from error
     except csv.Error as error:
         raise InputError(f"{path}: broken CSV: {error}") from error
 
