@@ -74,7 +74,9 @@ async def held(lane: NatsLane, machine: str, end: int) -> list[tuple[int, bytes]
     records: list[tuple[int, bytes]] = []
     async with asyncio.timeout(30):
         while (start := records[-1][0] + 1 if records else 1) <= end:
-            records += await lane.fetch(machine, start, 1000) or []
+            found = await lane.fetch(machine, start, 1000)
+            records += found or []
+            await asyncio.sleep(0 if found else 0.05)  # or a lost connection is never made again
     return [record for record in records if record[0] <= end]
 
 

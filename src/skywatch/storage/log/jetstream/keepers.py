@@ -14,7 +14,7 @@ _ANSWER_S: Final = 0.5
 
 async def ask_keeper(bus: Bus, machine: str) -> list[str]:
     with suppress(TimeoutError):  # whether keepers run is the supervisor's business
-        answer = await bus.request(f"{KEEPER_SUBJECT}.{machine}", b"", _ANSWER_S)
+        answer = await bus.request(f"{KEEPER_SUBJECT}.{machine}", b"", _ANSWER_S, at=machine)
         return msgspec.json.decode(answer, type=list[str])
     return []
 

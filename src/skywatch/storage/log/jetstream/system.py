@@ -9,6 +9,8 @@ from skywatch.storage.log.access import ACCOUNT, SYSTEM, machine_of
 from skywatch.storage.log.jetstream.connection import cancellable
 
 WITHHELD: Final = "withheld"  # the server's metadata: the Raft groups that it is kept out of
+DAMAGED: Final = "damaged"  # those whose lanes lack records here
+BARRED: Final = "barred"  # those of them in which it does not stand for election
 NUDGE: Final = b"PUB $SYS.REQ.SERVER.PING.IDZ 0\r\n\r\n"
 """It crosses the route to every server, which drops it since it wants no answer."""
 
@@ -17,6 +19,18 @@ _ANSWER_S: Final = 2.0
 
 class _Peer(msgspec.Struct):
     name: str = ""
+
+
+class Extent(msgspec.Struct):
+    """What a server takes its own replica of a lane to hold."""
+
+    first_seq: int = 0
+    last_seq: int = 0
+    messages: int = 0
+
+    @property
+    def has_a_gap(self) -> bool:
+        return 0 < self.messages <= self.last_seq - self.first_seq
 
 
 class RaftState(msgspec.Struct):
@@ -30,6 +44,7 @@ class RaftState(msgspec.Struct):
     pindex: int
     leader: str = ""
     peers: dict[str, _Peer] = {}
+    is_barred: bool = False  # from standing, which only the server's metadata tells
 
     @property
     def voters(self) -> frozenset[str]:
@@ -59,12 +74,22 @@ async def lanes_held(client: Client, name: str) -> set[str]:
 
 async def groups_held(client: Client, name: str) -> dict[str, str]:
     """The Raft group of each of those lanes, or "" until it has one."""
+    lanes = await _lane_details(client, name)
+    return {lane["name"]: lane.get("stream_raft_group", "") for lane in lanes}
+
+
+async def extents(client: Client, name: str) -> dict[str, Extent]:
+    """By lane. A leader tells this to a replica that copies from it, which drops all else."""
+    lanes = await _lane_details(client, name)
+    return {lane["name"]: msgspec.convert(lane.get("state", {}), Extent) for lane in lanes}
+
+
+async def _lane_details(client: Client, name: str) -> list[dict[str, Any]]:
     answer = await ask_server(client, name, "JSZ", account=ACCOUNT, streams=True, raft=True)
     if "data" not in answer:
         raise OSError(f"{name} does not list its lanes: {answer.get('error')}")
     accounts = answer["data"].get("account_details", [])
-    lanes = (lane for account in accounts for lane in account.get("stream_detail", []))
-    return {lane["name"]: lane.get("stream_raft_group", "") for lane in lanes}
+    return [lane for account in accounts for lane in account.get("stream_detail", [])]
 
 
 async def raft_states(client: Client, name: str) -> tuple[dict[str, RaftState], dict[str, str]]:
@@ -74,8 +99,15 @@ async def raft_states(client: Client, name: str) -> tuple[dict[str, RaftState], 
         answer = await ask_server(client, name, "RAFTZ", account=account)
         groups = (answer.get("data") or {}).get(account, {})
         states |= msgspec.convert(groups, dict[str, RaftState])
-    return states, answer["server"]["metadata"]
+    metadata = answer["server"]["metadata"]
+    for group in states.keys() & groups_in(metadata, BARRED):
+        states[group].is_barred = True
+    return states, metadata
 
 
 def withheld_groups(metadata: dict[str, str]) -> frozenset[str]:
-    return frozenset(metadata.get(WITHHELD, "").split())
+    return groups_in(metadata, WITHHELD)
+
+
+def groups_in(metadata: dict[str, str], key: str) -> frozenset[str]:
+    return frozenset(metadata.get(key, "").split())

@@ -1,9 +1,11 @@
 """What a server's folder holds. Only this and `files` know how JetStream stores things."""
 
+import math
 import shutil
 import time
 from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import Final
 
@@ -19,7 +21,9 @@ ROOM_BYTES: Final = 32 << 20  # with less free, a disk counts as full
 META: Final = "_meta_"  # the Raft group of all servers, which says what lanes there are
 RECORDS: Final = "/records"
 SET_ASIDE: Final = "set-aside"
-_CHECKED_BLOCKS: Final = 2  # of 8 MB, at each lane's end; the keeper checks the rest while running
+_CHECKED_BLOCKS: Final = (
+    2  # of 8 MB, at each end of a lane; the keeper checks the rest while running
+)
 
 
 Positions = dict[str, Position]  # by Raft group
@@ -63,16 +67,17 @@ class Disk:
         return found
 
     def unfit_to_lead(self, damaged: Container[str]) -> set[str]:
-        """Returns the groups of those lanes, and of any that lacks its oldest or newest records.
-
-        A replica that copies from such a leader drops its own, as if they had been trimmed.
-        """
+        """Returns the groups of those lanes, and of any that lacks its newest records."""
         return {
             group
             for group, lane in self.lanes().items()
             if lane in damaged
-            or (group != META and not _has_both_ends(self._lanes / lane, self._groups / group))
+            or (group != META and not _has_its_end(self._lanes / lane, self._groups / group))
         }
+
+    def snapshot_end(self, group: str) -> Position:
+        """A replica whose log ends before this must copy the lane, to follow this server."""
+        return files.snapshot_position(self._groups / group)
 
     def voters(self, groups: Iterable[str]) -> Voters:
         return {group: files.voters(self._groups / group) for group in groups}
@@ -102,7 +107,8 @@ class Disk:
         """
         stores = [(group, _lane_of(group)) for group in self._groups.glob("*")]
         for store, name in stores + [(lane, lane.name) for lane in self._lanes.glob("*")]:
-            unread = files.blocks(store)[:-_CHECKED_BLOCKS] if store.name == name != META else []
+            sampled = _sampled(files.blocks(store)) if store.name == name != META else []
+            unread = [block for block, is_read in sampled if not is_read]
             for path in set(filter(Path.is_file, store.rglob("*"))).difference(unread):
                 if not files.is_readable(path):
                     self._move_aside(store.name, path)
@@ -114,12 +120,19 @@ class Disk:
     def inspect(self) -> list[str]:
         """What is damaged, as far as a quick look shows.
 
-        Bad records are not noted: if they are recent, the server restores them from its Raft log.
+        Recent bad records are not noted, since the server restores them from its Raft log.
         """
         for group in self._groups.glob("*"):
             if not files.snapshots_check(group) and (name := _lane_of(group)):
                 self.note_damage(name)
-        doubtful = [lane.name for lane in self._lanes.glob("*") if not _ends_well(lane)]
+        groups = {lane: self._groups / group for group, lane in self.lanes().items()}
+        doubtful = []
+        for lane in self._lanes.glob("*"):
+            applied, purged = _settled(groups.get(lane.name))
+            if hole := _first_hole(lane, applied, purged):
+                doubtful.append(lane.name)
+                if hole <= applied:
+                    self.note_damage(lane.name)
         return sorted({*self.damaged(), *doubtful})
 
     def finish_purges(self) -> None:
@@ -182,26 +195,49 @@ def _lane_of(group: Path) -> str | None:
     return None
 
 
-def _has_both_ends(lane: Path, group: Path) -> bool:
+def _settled(group: Path | None) -> tuple[int, int]:
+    """Returns the last sequence that a lane's Raft log cannot restore, and the last it purges."""
     with suppress(OSError, FormatError):
-        blocks, applied = files.blocks(lane), files.applied(group)
-        if not (first := next((each for block in blocks for each in files.messages(block)), None)):
-            return not applied
-        last = next(held[-1] for block in blocks[::-1] if (held := [*files.messages(block)]))
-        begins_well = first[0] == 1 or decode(first[1]).number < decode(last[1]).floor
-        return begins_well and last[0] >= applied
+        if group and files.snapshots_check(group):
+            return files.applied(group), files.purged(group)
+    return 0, 0
+
+
+def _has_its_end(lane: Path, group: Path) -> bool:
+    with suppress(OSError, FormatError):
+        return _last_sequence(lane) >= files.applied(group)
     return False
 
 
-def _ends_well(lane: Path) -> bool:
-    previous, after_gap, floor = None, -1, 0
-    try:
-        for block in files.blocks(lane)[-_CHECKED_BLOCKS:]:
-            for sequence, payload in files.messages(block):
+def _last_sequence(lane: Path) -> int:
+    held = ([*files.messages(block)] for block in reversed(files.blocks(lane)))
+    return next((messages[-1][0] for messages in held if messages), 0)
+
+
+def _first_hole(lane: Path, applied: int, purged: int) -> int | None:
+    """Returns the first sequence that is bad or missing, and not trimmed, of those looked at.
+
+    Trimmed records may linger in the files, with gaps among them. A replica that is still being
+    copied has yet to get the record that tells of its trim.
+    """
+    holes: list[tuple[int, int, float]] = []  # its first and last sequence, and an entry after it
+    previous, floor = (0 if _last_sequence(lane) >= applied else None), 0
+    for block, is_read in _sampled(files.blocks(lane)):
+        previous = previous if is_read else None
+        for sequence, payload in files.messages(block) if is_read else ():
+            first = sequence if previous is None else previous + 1
+            try:
                 record = decode(payload)
-                if previous not in (None, sequence - 1):
-                    after_gap = record.number
-                previous, floor = sequence, record.floor
-    except FormatError:
-        return False
-    return after_gap < floor  # trimmed records may linger in the files, with gaps among them
+                holes += [(first, sequence - 1, record.number)] * (first < sequence)
+                floor = record.floor
+            except FormatError:
+                holes.append((first, sequence, math.inf))
+            previous = sequence
+    return next((first for first, last, after in holes if last > purged and after >= floor), None)
+
+
+def _sampled(blocks: list[Path]) -> list[tuple[Path, bool]]:
+    """Tells which to read: those at each end, and on both sides of one that is missing."""
+    cuts = (pair for pair in pairwise(blocks) if int(pair[1].stem) > int(pair[0].stem) + 1)
+    read = {*blocks[:_CHECKED_BLOCKS], *blocks[-_CHECKED_BLOCKS:], *chain(*cuts)}
+    return [(block, block in read) for block in blocks]

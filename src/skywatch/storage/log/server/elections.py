@@ -101,6 +101,7 @@ async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, in
         # One that is just back may not have heard from every leader yet, so it waits for the
         # others, unless none of them knows of a leader either.
         is_leaderless = not any(member.leader for member in members.values())
+        aware = (name for name in aware if not members[name].is_barred)  # whose request stays put
         first = min((n for n in aware if is_leaderless or links.all[n].steady), default=None)
         # Replicas that are all empty would vote for the empty candidate, and never stand.
         begun = any(member.pindex for member in members.values())

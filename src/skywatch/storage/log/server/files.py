@@ -107,7 +107,11 @@ def snapshots_check(group: Path) -> bool:
 
 
 def position(group: Path) -> Position:
-    return max([_snapshot_position(group), *(end for end, _ in _raft_entries(group))])
+    return max([snapshot_position(group), *(end for end, _ in _raft_entries(group))])
+
+
+def snapshot_position(group: Path) -> Position:
+    return max(map(_end_of, _snapshots(group)), default=Position())
 
 
 def lane_by_description(group: Path) -> str | None:
@@ -135,7 +139,7 @@ def tail(store: Path, known: Tail) -> Tail:
         is_torn |= found.is_torn
         if found.end.entries:
             break
-    end = max(found.end, _snapshot_position(store))
+    end = max(found.end, snapshot_position(store))
     return found._replace(end=end, is_torn=is_torn, changed_ns=changed_ns, size=size)
 
 
@@ -253,10 +257,6 @@ def _snapshots(group: Path) -> list[Path]:
     return list(group.glob("snapshots/snap.*[0-9]"))
 
 
-def _snapshot_position(group: Path) -> Position:
-    return max(map(_end_of, _snapshots(group)), default=Position())
-
-
 def _end_of(snapshot: Path) -> Position:
     return Position(*map(int, snapshot.name.split(".")[1:]))
 
@@ -269,7 +269,7 @@ def _peers(data: bytes) -> tuple[int, set[str]]:
 
 def _raft_entries(group: Path) -> Iterator[tuple[Position, bytes]]:
     """Those that follow the snapshot with no gap or damage. The server will discard any others."""
-    last = _snapshot_position(group).entries
+    last = snapshot_position(group).entries
     for block in blocks(group):
         for index, entry in _live(_sound(block)):
             if index == last + 1:

@@ -23,9 +23,16 @@ from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.keepers import COPYING, KEEPER_SUBJECT, is_fit_to_lead
 from skywatch.storage.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
 from skywatch.storage.log.jetstream.placement import Group, group_of, hand_over
-from skywatch.storage.log.jetstream.system import NUDGE, ask_server
+from skywatch.storage.log.jetstream.system import NUDGE, ask_server, extents
+from skywatch.storage.log.server.candidacy import Candidacy
 from skywatch.storage.log.server.disk import Disk
-from skywatch.storage.log.server.scrub import Pace, is_damaged, is_whole, whole_elsewhere
+from skywatch.storage.log.server.scrub import (
+    Pace,
+    begins_well,
+    is_damaged,
+    is_whole,
+    whole_elsewhere,
+)
 from skywatch.storage.log.server.slowness import Slowness
 from skywatch.storage.log.server.withholding import rejoin
 from skywatch.storage.log.server.witness import PID_FILE, Witness
@@ -71,15 +78,16 @@ class Keeper:
         self._store.links.is_prober = True
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.slowness.watch())
+            tasks.create_task(self.look_for_holes())
             for work in (self.give_up_ledgers, self.chatter, self.answer, self.take_reports):
                 tasks.create_task(work())
-            for work in (self.stay_connected, self.rejoin, self.scrub, self.cure):
+            for work in (self.stay_connected, self.rejoin, self.scrub, self.cure, self.bar_damaged):
                 tasks.create_task(work())
 
     async def revive(self) -> None:
         """Only what its server may need before there can be a majority."""
         self._looking = True
-        await asyncio.gather(self.stay_connected(), self.rejoin(), self.cure())
+        await asyncio.gather(self.stay_connected(), self.rejoin(), self.cure(), self.bar_damaged())
 
     def is_half_dead(self) -> bool:
         """Returns whether its server does no work, though the machine reaches another."""
@@ -142,6 +150,30 @@ class Keeper:
                     joined = server
                 self._awaited = None
             await asyncio.sleep(_LOOK_S / 4)
+
+    async def bar_damaged(self) -> None:
+        candidacy = Candidacy(self._store.links, self._machine, self.disk)
+        while True:
+            await asyncio.sleep(_LOOK_S / 2)
+            if self.disk.damaged() and self._system and (server := self._server()):
+                with suppress(psutil.NoSuchProcess, FileNotFoundError, *BROKEN):
+                    await candidacy.step(self._system, server)
+
+    async def look_for_holes(self) -> None:
+        """While another server is away, since it would copy any hole here on its return."""
+        links, starts = self._store.links, dict[str, int]()
+        while True:
+            await asyncio.sleep(2 * _LOOK_S)
+            if links.is_calm or not self._system or self._is_copying():
+                continue
+            with suppress(*BROKEN):
+                for name, extent in (await extents(self._system, self._address.name)).items():
+                    lane, start = NatsLane(links, name), extent.first_seq
+                    is_new = start > starts.get(name, 1)
+                    if extent.has_a_gap or (is_new and not await begins_well(lane, self._machine)):
+                        await self._check(name, await group_of(links, name))
+                    else:
+                        starts[name] = start
 
     async def scrub(self) -> None:
         """Check every replica after each start of the server, and then daily."""

@@ -41,6 +41,15 @@ async def is_whole(
     return True
 
 
+async def begins_well(lane: Lane, replica: str) -> bool:
+    """Whether it shows that only trimmed records come before its first."""
+    if not (first := await lane.read(replica, 1, 1)) or not (
+        last := await lane.read(replica, None, 1)
+    ):
+        return False
+    return first[0].position == 1 or first[0].record.number < last[0].record.floor
+
+
 async def is_damaged(lane: Lane, replica: str, pace: Pace | None = None) -> bool:
     """Whether it lacks a record although it has a later one, and so is not merely behind."""
     try:

@@ -10,6 +10,7 @@ import msgspec
 from skywatch.base.private import write_private
 from skywatch.storage.log.access import SYSTEM, Access, address, machine_tag
 from skywatch.storage.log.bus import MESSAGE_BYTES
+from skywatch.storage.log.jetstream.system import BARRED, DAMAGED
 from skywatch.storage.log.server.admission import Report
 from skywatch.storage.log.server.credentials import with_credentials
 from skywatch.storage.log.server.disk import Disk
@@ -47,6 +48,8 @@ def configuration(access: Access, machine: str, disk: Disk, admitted: Report) ->
     login = "" if access.tls else f"route:{secret}@"  # a route cannot have two, so none can rotate
     peers = [server for server in access.servers if server != me]
     at_start = AtStart(admitted.start, disk.positions(), disk.lanes(), admitted.voters)
+    noted = disk.damaged()
+    damaged = " ".join(sorted(group for group, lane in at_start.lanes.items() if lane in noted))
     cluster: dict[str, Any] = {
         "name": "skywatch",
         "listen": address(access.listen, me.route_port),
@@ -60,7 +63,8 @@ def configuration(access: Access, machine: str, disk: Disk, admitted: Report) ->
     }
     config: dict[str, Any] = {
         "server_name": me.name,
-        "server_metadata": {AT_START: msgspec.json.encode(at_start).decode()},
+        "server_metadata": {AT_START: msgspec.json.encode(at_start).decode()}
+        | dict.fromkeys((DAMAGED, BARRED), damaged),
         "server_tags": [machine_tag(machine)],
         "listen": address(access.listen, me.port),
         "max_payload": MESSAGE_BYTES,

@@ -12,7 +12,13 @@ import psutil
 import structlog
 
 from skywatch.storage.log.access import Access
-from skywatch.storage.log.jetstream.system import WITHHELD, withheld_groups
+from skywatch.storage.log.jetstream.system import (
+    BARRED,
+    DAMAGED,
+    WITHHELD,
+    groups_in,
+    withheld_groups,
+)
 from skywatch.storage.log.server.admission import CANDIDACY, Admission, has_its_logs, is_in_the_way
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.gate import is_trusted
@@ -35,7 +41,8 @@ def withhold(config: dict[str, Any], groups: Set[str]) -> dict[str, Any]:
     """Changes the server's configuration, so that it is kept out of these groups and no others."""
     config["server_metadata"][WITHHELD] = " ".join(sorted(groups))
     whole = [f"{_RAFT}*.{each}" for each in sorted(groups) if not each.startswith(CANDIDACY)]
-    requests = [_RAFT + each for each in sorted(groups) if each.startswith(CANDIDACY)]
+    barred = {CANDIDACY + each for each in groups_in(config["server_metadata"], BARRED)}
+    requests = [_RAFT + each for each in sorted(barred | groups) if each.startswith(CANDIDACY)]
     for way, rule in config["cluster"]["permissions"].items():
         others = [subject for subject in rule["deny"] if not subject.startswith(_RAFT)]
         rule["deny"] = others + whole + (requests if way == "export" else [])
@@ -52,13 +59,29 @@ def step_towards(config: dict[str, Any], running: dict[str, str], kept: Set[str]
     """
     written = config["server_metadata"]
     withheld = withheld_groups(written)
-    if withheld <= kept or any(written[key] != running[key] for key in (WITHHELD, _MODE)):
+    if withheld <= kept or _is_unread(written, running):
         return config
     if written[_MODE] != _READY:
         return _in_mode(config, _READY)
     _log.info("storage joins its other groups")
     left = {each for each in kept if each in withheld or each.removeprefix(CANDIDACY) in withheld}
     return _in_mode(withhold(config, left), _AFRESH)
+
+
+def step_towards_barring(
+    config: dict[str, Any], running: dict[str, str], damaged: Set[str], barred: Set[str]
+) -> dict[str, Any]:
+    """The like, on the way to showing these groups as damaged, and standing in all but those."""
+    written = config["server_metadata"]
+    if _is_unread(written, running):
+        return config
+    written[DAMAGED] = " ".join(sorted(damaged))
+    if groups_in(written, BARRED) == barred:
+        return config
+    if written[_MODE] != _READY:
+        return _in_mode(config, _READY)
+    written[BARRED] = " ".join(sorted(barred))
+    return _in_mode(withhold(config, withheld_groups(written)), _AFRESH)
 
 
 async def rejoin(
@@ -94,6 +117,10 @@ async def free_all_but(
     """Takes one step, if the server answers. Repeat it until the server reports these groups."""
     if running := await metadata_of(access, machine):
         reconfigure(server, lambda config: step_towards(config, running, kept))
+
+
+def _is_unread(written: dict[str, str], running: dict[str, str]) -> bool:
+    return any(written.get(key) != running.get(key) for key in (WITHHELD, BARRED, _MODE))
 
 
 def _in_mode(config: dict[str, Any], mode: str) -> dict[str, Any]:
