@@ -53,8 +53,8 @@ class Disk:
         found = {group.name: files.position(group) for group in groups}
         return {group: position for group, position in found.items() if position.entries}
 
-    def tails(self, known: Mapping[str, Tail]) -> dict[str, Tail]:
-        """Of each Raft group's log, and under its name and `RECORDS`, its lane's stamp.
+    def tails(self, known: Mapping[str, Tail], *, records: bool = True) -> dict[str, Tail]:
+        """Of each Raft group's log, and with `records`, its lane's stamp under `RECORDS`.
 
         The server may be running, and what it is deleting is left out.
         """
@@ -62,7 +62,7 @@ class Disk:
         for group in self._groups.glob("*"):
             with suppress(OSError):
                 found[group.name] = files.tail(group, known.get(group.name, Tail()))
-                if lane := files.lane_by_description(group):
+                if records and (lane := files.lane_by_description(group)):
                     found[group.name + RECORDS] = files.stamp(self._lanes / lane)
         return found
 

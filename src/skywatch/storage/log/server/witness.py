@@ -88,7 +88,7 @@ class Witness:
     def _look(self, process: str, known: dict[str, Tail], excuses_tears: bool = False) -> Look:
         was_alive = _is_alive(process)
         uptime_s, wall_ns = time.clock_gettime(time.CLOCK_BOOTTIME), time.time_ns()
-        tails = self._disk.tails(known)
+        tails = self._disk.tails(known, records=not was_alive)  # a live server may change any
         if was_alive and not _is_alive(process):
             return self._look("", known)
         if excuses_tears or self._disk.is_full:  # which ends a write part way
