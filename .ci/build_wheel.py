@@ -25,6 +25,7 @@ def compile_in(tree):
 
     with ThreadPoolExecutor() as threads:
         list(threads.map(lambda job: run("skywatch.cluster.roles", job), COMPILE_JOBS))
+    run("skywatch.history.archive.compiling")
     run("skywatch", "simulate", "demo", "--set", "duration_s=5", "--out", "world")
     inputs = "world/recording.parquet", "--receivers", "world/receivers.csv"
     run("skywatch", "score", *inputs, "--out", "results")

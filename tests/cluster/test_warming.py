@@ -1,6 +1,7 @@
 """A node that compiled a function at its first use would stand still for seconds, amid traffic."""
 
 import ast
+import importlib
 import inspect
 import subprocess
 import sys
@@ -47,7 +48,16 @@ def test_a_role_has_compiled_all_that_it_calls_before_it_starts():
     assert [name for name in callers if not name.startswith(OFF_THE_LIVE_PATH)] == []
 
 
+def test_the_archives_code_is_all_compiled_ahead():
+    callers = subprocess.check_output([sys.executable, __file__, "archive"], text=True).split()
+    assert [name for name in callers if name.startswith("skywatch.history.")] == []
+
+
 if __name__ == "__main__":  # in a process of its own, where no other test has compiled anything
     for role in Role:
         load_role(role)
+    if sys.argv[1:]:
+        compiling = importlib.import_module("skywatch.history.archive.compiling")
+        compiling.warm()
+        compiling.warm_export()
     print(*callers_of_cold_code())

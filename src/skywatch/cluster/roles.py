@@ -36,6 +36,7 @@ COMPILE_JOBS: Final = {
     "visit": ("core.engine.compiling", "warm_visit"),
     **{str(role): (_MODULES[role], "warm") for role in COMPILED},
     "scorer": (_MODULES[Role.SCORER], "warm_the_rest"),
+    "archiver": ("history.archive.compiling", "warm"),
 }
 """A module and its function, the slowest first. The scorer's is split, as it takes far longest."""
 NICENESS: Final = {Role.CALIBRATOR: 3, Role.LEARNER: 10, Role.ARCHIVER: 5}

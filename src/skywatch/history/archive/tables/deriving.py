@@ -51,11 +51,18 @@ def restored(table: pa.Table) -> pa.Table:
     ids = _ids(runs, firsts.dictionary.to_numpy().copy(), *_codes(server_times))
     lags = table["own_lag_s"].fill_null(0).to_numpy().copy()
     floors = table["lag_floor"].fill_null(0).to_numpy(), table["lag_floor"].is_valid().to_numpy()
-    _fill_lags(server_times, clocks, table["flags"].to_numpy(), *floors, lags)
+    _fill_lags(*map(_read_only, (server_times, clocks, table["flags"].to_numpy(), *floors)), lags)
     table = table.drop_columns(["first_id", "clock_step", "lag_floor", "own_lag_s"])
     return pa.table(
         [*table.columns, ids, clocks, lags], [*table.column_names, "id", "clock", "lag_s"]
     )
+
+
+def _read_only(array: Array) -> Array:
+    """Arrow's arrays are writable only if it had to copy them, and Numba compiles for each."""
+    view = array.view()
+    view.flags.writeable = False
+    return view
 
 
 def _codes(times: Array) -> tuple[Array, int]:
