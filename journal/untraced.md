@@ -22,7 +22,6 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | fewer clean | From a cold start with no clocks, the share of `clean` fell from 70.0 to 66.1%. | `no-clocks-untrained`, seed 0, against d751e578 |
 | order | With uneven feeders on three cores and no fault, one pair was against the inferred order of messages. | seed 4105, before [the second sign](two-signs.md) |
 | order | From a cold start with no clocks, the grader counted one `seq` twice and 12 errors of order in three worlds. d751e578 has 3 and 23. | `no-clocks-untrained`, seeds 5100 to 5102 |
-| loss, by reading | A damaged replica that the gate lets in may lead before it is mended. If the only whole one then goes away for long, that could drop its records on its return. It was never staged, and d751e578 has the same rule. | [a damaged lane](bugs/damaged-lane-keeps-proof.md) |
 | refusal, by reading | An ingest node takes no feeders while its machine has no cluster time. | [a restart with no majority](bugs/restart-refuses-feeders.md) |
 | spells, by reading | A spell that only a backlog shows can be split, doubled or ended early. | [a jam in a backlog](bugs/jam-in-backlog-unlisted.md) |
 | fewer alerts | At the edges of a regional attack, 74.5% are alerted in 5 s and 83.4% in 30 s. d751e578 has 78.2 and 90.1%. | `attack-edges`, most in seeds 140000 to 140006 |

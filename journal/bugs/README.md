@@ -143,6 +143,7 @@ For each, a test stages two worlds that give the same bytes.
 - [damaged-group-never-mended](damaged-group-never-mended.md): A Raft group that had lost its name was never mended
 - [damaged-index-changes-alerts](damaged-index-changes-alerts.md): One flipped bit in a gateway's index changed its alerts
 - [damaged-lane-keeps-proof](damaged-lane-keeps-proof.md): A disk with a damaged lane kept its proof, and saved alerts were lost
+- [damaged-leader-spreads-hole](damaged-leader-spreads-hole.md): A damaged leader made the only whole replica drop saved entries
 - [damaged-leader-stalls-copy](damaged-leader-stalls-copy.md): A damaged leader could stall the mending of another replica for good
 - [damaged-parcel-crash-loop](damaged-parcel-crash-loop.md): One bit in a held file crashed an ingest node for ever
 - [damaged-spool-stops-feeder](damaged-spool-stops-feeder.md): One bad block in the spool stopped `skywatch feed` for good

@@ -19,7 +19,6 @@ The snapshot says exactly how far a lane must reach, and needs no watching.
 
 In the finder's scene, the two lanes were then withheld until C returned, none of 18 alerts was lost, and the cluster mended itself. That is one run.
 
-**What is left.** Damage in the middle of a lane that changes no file's time, and lies before its last 16 MB, is found only by the keeper's scrub. By our reading, such a gap makes no follower drop records.
-And once the third server answers, the gate lets a damaged replica in on its Raft log, as it always has. If that one then leads while the whole one goes away again for long, the same loss could follow. That was not staged.
+**What was left.** Once the third server answered, the gate let a damaged replica in on its Raft log, and [the same loss followed](damaged-leader-spreads-hole.md).
 
 Test: `test_a_replica_that_has_lost_records_does_not_join_on_its_raft_log` in tests/storage/log/test_proof.py.
