@@ -50,8 +50,9 @@ def restored(table: pa.Table) -> pa.Table:
     runs = firsts.indices.fill_null(_NONE).to_numpy()
     ids = _ids(runs, firsts.dictionary.to_numpy().copy(), *_codes(server_times))
     lags = table["own_lag_s"].fill_null(0).to_numpy().copy()
-    floors = table["lag_floor"].fill_null(0).to_numpy(), table["lag_floor"].is_valid().to_numpy()
-    _fill_lags(*map(_read_only, (server_times, clocks, table["flags"].to_numpy(), *floors)), lags)
+    floors = _read_only(table["lag_floor"].fill_null(0).to_numpy())
+    follows, flags = table["lag_floor"].is_valid().to_numpy(), _read_only(table["flags"].to_numpy())
+    _fill_lags(_read_only(server_times), clocks, flags, floors, follows, lags)
     table = table.drop_columns(["first_id", "clock_step", "lag_floor", "own_lag_s"])
     return pa.table(
         [*table.columns, ids, clocks, lags], [*table.column_names, "id", "clock", "lag_s"]
