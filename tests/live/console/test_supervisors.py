@@ -156,3 +156,7 @@ async def test_anybody_can_see_the_public_map_once_it_is_published(opened):
     assert header["y"] == 0
     assert chart["width"] == page.viewport_size["width"]
     assert chart["height"] > 0.8 * page.viewport_size["height"]
+
+    await rig.gateways[0].server.close()
+    await page.get_by_label("Day").fill("2099-01-01")
+    await expect(page.locator("#said")).to_contain_text("not published yet")

@@ -11,13 +11,15 @@ const WORLD = { type: "Polygon", coordinates: [[[-180, -60], [180, -60], [180, 7
 
 const { map, centre } = makeMap(byId("map"), WORLD);
 const layer = new CellLayer(map, centre);
+// Asked for at once, while the gateway that served the page is there to say.
+const gateways = await fetch("gateways").then((answer) => answer.json()).catch(() => []);
+const api = new Api("", gateways);
 
 async function show() {
   const asked = location.hash;
   const query = new URLSearchParams(asked.length > 1 ? { day: asked.slice(1) } : {});
-  const gateways = await fetch("gateways").then((answer) => answer.json(), () => []);
   const options = { timeoutMs: ANSWER_MS, final: [404] };
-  const { day, until, areas = [], message } = await new Api("", gateways)
+  const { day, until, areas = [], message } = await api
     .request(`public/interference?${query}`, options)
     .catch((error) => error);
   if (asked !== location.hash) return;
