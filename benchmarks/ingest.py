@@ -8,6 +8,7 @@ It commits every `ENTRY_S` for so many `SHARDS`, as in a cluster of that size.
 """
 
 import asyncio
+import gc
 import multiprocessing
 import os
 import resource
@@ -82,6 +83,7 @@ async def measure(scenario: Scenario, nodes: int, route: Route) -> None:
         for owner, names in STAGES.items():
             for name in names:
                 time_stage(owner, name)
+        gc.freeze()  # as a node does
         print(f"measuring process {os.getpid()}", flush=True)
         before, began = entries(), time.process_time()
         await asyncio.sleep(RUN_S)

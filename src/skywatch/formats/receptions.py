@@ -11,7 +11,7 @@ import numpy as np
 import zstandard
 
 from skywatch.base.errors import FormatError
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, jit
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import RECEPTION, UPTIME, Batch, joined
@@ -81,11 +81,29 @@ def unrecorded_parcels(last: Header) -> list[int]:
 
 def numbered(receptions: Array, first_id: int, shards: int = 1) -> Array:
     """The receptions in an entry's order, with their ids."""
-    order = np.argsort(receptions["receiver"].astype(np.uint16), kind="stable")  # by radix
-    shard = shard_of(receptions["head"], shards).astype(np.uint16)
-    ordered = receptions.take(order[np.argsort(shard[order], kind="stable")])
-    ordered["id"] = np.arange(first_id, first_id + len(ordered))
+    ordered = np.empty_like(receptions)
+    _number(receptions, shard_of(receptions["head"], shards), shards, first_id, ordered)
     return ordered
+
+
+@jit
+def _number(receptions: Array, shard: Array, shards: int, first_id: int, ordered: Array) -> None:
+    """Two counting sorts: by the receiver's lowest 16 bits, and then by shard."""
+    by_receiver, by_shard = np.zeros((1 << 16) + 1, np.int32), np.zeros(shards + 1, np.int32)
+    for row, reception in enumerate(receptions):
+        by_receiver[(reception.receiver & 0xFFFF) + 1] += 1
+        by_shard[shard[row] + 1] += 1
+    for starts in (by_receiver, by_shard):
+        for key in range(1, len(starts)):
+            starts[key] += starts[key - 1]
+    order = np.empty(len(receptions), np.uint32)
+    for row, reception in enumerate(receptions):
+        order[by_receiver[reception.receiver & 0xFFFF]] = row
+        by_receiver[reception.receiver & 0xFFFF] += 1
+    for each in order:
+        place = by_shard[shard[each]]
+        ordered[place], by_shard[shard[each]] = receptions[each], place + 1
+        ordered[place].id = first_id + place
 
 
 def encode_entry(header: Header, batch: Batch, shards: int) -> bytes:
@@ -145,9 +163,11 @@ def _shard(stored: _Stored | _FirstStored, shard: int, shards: int) -> Batch:
 
 
 def _by_shard(records: Array, shards: int) -> list[Array]:
-    shard = shard_of(records["head"], shards).astype(np.uint16)
-    ordered = records.take(np.argsort(shard, kind="stable"))
-    return np.split(ordered, np.bincount(shard, minlength=shards).cumsum()[:-1])
+    shard = shard_of(records["head"], shards)
+    if np.any(shard[1:] < shard[:-1]):
+        order = np.argsort(shard.astype(np.uint16), kind="stable")
+        records, shard = records.take(order), shard[order]
+    return np.split(records, shard.searchsorted(np.arange(1, shards, dtype=shard.dtype)))
 
 
 def _by_id(batch: Batch) -> Batch:

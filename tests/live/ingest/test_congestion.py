@@ -62,8 +62,9 @@ def test_a_missing_packet_counts_only_while_its_feeder_answers_probes(unheard_s,
     ]
     congestion = Congestion()
     congestion.note(copies((range(8), 0)), 100.0)
+    sweep = Sweep([], plain=tuple(links), receivers=np.arange(4))
     for second in (101, 102):
-        congestion.note(copies((range(4, 8), 0)), second, Sweep([], plain=tuple(links)))
+        congestion.note(copies((range(4, 8), 0)), second, sweep)
     assert bool(congestion.lasted_s) == is_congested
 
 

@@ -40,6 +40,7 @@ from skywatch.live.ingest.connections.connection import Connection, Sweep
 from skywatch.live.ingest.connections.ports import Ports
 from skywatch.live.ingest.connections.sweep import Feeders
 from skywatch.live.ingest.delays.awaited import Awaited
+from skywatch.live.ingest.delays.congestion import Congestion
 from skywatch.live.ingest.ending import Phase, Remains
 from skywatch.live.ingest.for_scorers.headroom import Headroom, subscribe_to_headway
 from skywatch.live.ingest.for_scorers.slices import SliceServer
@@ -49,7 +50,7 @@ from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.peers.gossip import Gossip
 from skywatch.live.ingest.recording import spares
 from skywatch.live.ingest.recording.holding import Holding
-from skywatch.live.ingest.recording.parcels import LostError
+from skywatch.live.ingest.recording.parcels import LostError, Parcels
 from skywatch.live.ingest.recording.receipts import receipts_for
 from skywatch.live.ingest.recording.recorder import Outlet, Recorder
 from skywatch.live.ingest.stance import (
@@ -83,7 +84,8 @@ FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
 def warm() -> None:
     batcher = Batcher(0, lambda _hub, _source: None)
     batch = batcher.cut(Feeders().sweep(), 1.0)
-    report = Gossip(0, "", Feeders(), batcher).exchange([], 1.0, Health(True, True, True, False, 0))
+    gossip = Gossip(0, "", Feeders(), batcher)
+    report = gossip.exchange([], 1.0, Health(True, True, True, False, 0))
     batcher.intake.compare(batcher.feeds.all_open()[0], report.stations, 1.0)
     batcher.intake.reconnected(0, 1.0)
     batcher.intake.steady(1.0)
@@ -92,7 +94,10 @@ def warm() -> None:
     for feed, time in enumerate((100.0, 200.0)):  # one feed has a layout of its own
         frames["receiver"] = feed
         batcher.intake.take(frames, time)
-    receptions = np.zeros(1, RECEPTION)
+    receptions = numbered(np.zeros(1, RECEPTION), 0)
+    gossip.note(batch)
+    Congestion().note(receptions, 1.0)
+    Parcels(TICK_S).add(batch._replace(receptions=receptions), 1.0, more_to_come=False)
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
     receipts_for(receptions, np.zeros(1, bool), np.zeros(0))
     spares.warm()

@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 import prometheus_client
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
 from skywatch.cluster.registry import source_digest
 from skywatch.core.intake.floods import LONG_STEP_S
@@ -42,7 +42,6 @@ UNKNOWN = prometheus_client.Counter(
 )
 
 _IS_CLOSED = operator.attrgetter("closed")
-_FEED = operator.attrgetter("feed")
 
 
 class Batcher:
@@ -92,9 +91,8 @@ class Batcher:
         self.intake.set_probation(np.isin(self.feeds.table["receiver"], self.on_probation))
         batch = self.intake.take_parts(chain([frames], self._parse_reads(sweep)), self._time)
         self._siblings.flag_excess(batch.receptions, self._time)
-        for copies in filter(len, (batch.receptions, batch.unplaced)):
+        for copies in (batch.receptions, batch.unplaced):
             self._date(copies)
-            copies["connection"] = self.feeds.table["connection"][copies["receiver"]]
         stamp(batch.receptions, self.feeds.table, self._frozen if self.is_thawing else -math.inf)
         if self.is_thawing:
             self.intake.interrupted()
@@ -102,7 +100,9 @@ class Batcher:
             self._calm_sweeps = 0 if sweep.behind else self._calm_sweeps + 1
         batch = self._without_judging_revoked(batch, changed)
         batch.squitters["server_time"] = self._time
-        for records in batch:
+        for copies in (batch.receptions, batch.unplaced):
+            _name_senders(copies, self.feeds.table)
+        for records in (batch.uptimes, batch.squitters):
             records["receiver"] = self.feeds.table["receiver"][records["receiver"]]
         for connection in filter(_IS_CLOSED, changed):
             self.feeds.close(connection, connection.feeds)
@@ -133,10 +133,10 @@ class Batcher:
         return batch._replace(uptimes=uptimes, squitters=squitters)
 
     def _parse_reads(self, sweep: Sweep) -> Iterator[Array]:
-        feeds = np.fromiter(map(_FEED, sweep.plain), np.int64, len(sweep.plain))
+        feeds = sweep.feeds
         for frames, unfinished in self._parser.parse_reads(sweep.reads, feeds, self._time):
             for index, rest in unfinished:
-                sweep.plain[index].unread = rest
+                sweep.plain[index].unread, sweep.unfinished[index] = rest, True
             FRAMES.inc(len(frames))
             yield frames
         counts = self._parser.frames_by_read
@@ -248,15 +248,24 @@ class Batcher:
         if self.is_thawing:  # what it reads may be old, and only a clock that it knew can tell
             is_new = self.intake.are_new(copies["receiver"], self._thawed)
             _undate(copies, is_new | (copies["flags"] & CLOCKED == 0))
-        self._add_time_held(copies)
+        _add_time_held(copies, self._time)
 
-    def _add_time_held(self, receptions: Array) -> None:
-        """The time for which a relay held a frame becomes part of its lag."""
-        held_s = self._time - receptions["server_time"]
-        if held_s.any():
-            receptions["lag_s"] += held_s
-            receptions["flags"][receptions["lag_s"] > LIVE_S] |= BACKLOG
-            receptions["server_time"] = self._time
+
+@kernel
+def _add_time_held(copies: Array, now: float) -> None:
+    """The time for which a relay held a frame becomes part of its lag."""
+    for copy in copies:
+        if copy.server_time != now:
+            copy.lag_s, copy.server_time = copy.lag_s + (now - copy.server_time), now
+            copy.flags |= BACKLOG * (copy.lag_s > LIVE_S)
+
+
+@kernel
+def _name_senders(copies: Array, feeds: Array) -> None:
+    """Until now, each has had its feed as `receiver`."""
+    for copy in copies:
+        feed = feeds[copy.receiver]
+        copy.receiver, copy.connection = feed.receiver, feed.connection
 
 
 def _undate(receptions: Array, chosen: Array) -> None:

@@ -9,6 +9,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from skywatch.base.jit import Array
 from skywatch.live.ingest.connections.direct import Reads
 from skywatch.live.ingest.connections.relays import Relay
 
@@ -102,3 +103,6 @@ class Sweep(NamedTuple):
     plain: tuple[Connection, ...] = ()
     reads: Reads = Reads(np.zeros(0, np.uint8), np.zeros(0, np.int64), np.zeros(0, np.int64))
     """For each plain connection, the bytes that are not in `unread`: usually all of them."""
+    feeds: Array = np.zeros(0, np.int64)  # of each, as it was before the sweep
+    receivers: Array = np.zeros(0, np.int64)
+    unfinished: Array = np.zeros(0, bool)  # to be set for each that is left with `unread` bytes

@@ -38,7 +38,7 @@ CONNECTIONS_PER_SENDER: Final = 4
 _READ_BYTES = 16 * 1024  # the longest TLS record, so that none is left half read
 _LEAST_CHARGE = 256  # bytes, for a read
 _WIDE_BYTES = 4 * 1024 * 1024  # Linux allows half of the largest `tcp_rmem`, usually 3 MiB
-_UNREAD, _FEED = operator.attrgetter("unread"), operator.attrgetter("feed")
+_SENDER = operator.attrgetter("sender")
 
 
 class Roll(NamedTuple):
@@ -46,6 +46,30 @@ class Roll(NamedTuple):
     receivers: Array  # of those
     spooling: set[int]  # the ones that use `skywatch feed`
     away: list[Connection]  # sent away, and still open
+
+
+class _Plain:
+    """The plain connections in columns, since a look at each object costs half as much as a read.
+
+    They are in the order of their receivers, so that two nodes read a receiver at about one time.
+    """
+
+    def __init__(self, connections: Iterable[Connection]) -> None:
+        self.connections = tuple(sorted((c for c in connections if c.is_plain), key=_SENDER))
+        self._places = {each: place for place, each in enumerate(self.connections)}
+        self.files = np.array([each.socket.fileno() for each in self.connections], np.int32)
+        self.feeds = np.array([each.feed for each in self.connections], np.int64)
+        self.receivers = np.array([each.sender for each in self.connections], np.int64)
+        self.unfinished = np.array([bool(each.unread) for each in self.connections], bool)
+
+    def refresh(self, connections: Iterable[Connection]) -> list[int]:
+        """Returns the places of those that are plain."""
+        places = [self._places[each] for each in connections if each in self._places]
+        for place in places:
+            each = self.connections[place]
+            self.feeds[place], self.receivers[place] = each.feed, each.sender
+            self.unfinished[place] = bool(each.unread)
+        return places
 
 
 class Feeders:
@@ -57,9 +81,9 @@ class Feeders:
         self._sweeps, self._saved = 0, SAVED_SWEEPS
         self._poller = select.epoll()  # of those that are not plain
         self._reader = DirectReader(_READ_BYTES)
-        self._plain: tuple[Connection, ...] | None = None  # None after a change
+        self._plain: _Plain | None = None  # None after a change
         self._roll: Roll | None = None  # the same
-        self._files = np.zeros(0, np.int32)  # the plain connections' file descriptors
+        self._handed: list[Connection] = []  # by the last sweep, whose taker may have changed them
         self._open: dict[int, Connection] = {}  # by file, oldest first
         self._by_sender: defaultdict[int | str, list[Connection]] = defaultdict(list)
         self._changed: dict[Connection, None] = {}
@@ -105,20 +129,17 @@ class Feeders:
     def sweep(self, resting: Array | None = None) -> Sweep:
         """It passes over the plain connections whose feeds are `resting`."""
         self._sweeps += 1
-        self.behind, new = False, self._changed
-        if (plain := self._plain) is None:
-            plain = self._plain = tuple(each for each in self._open.values() if each.is_plain)
-            self._files = np.array([each.socket.fileno() for each in plain], np.int32)
-        files = self._files
+        known = self._plain = self._plain or _Plain(self._open.values())
+        known.refresh(self._handed)
+        self.behind, new = False, known.refresh(self._changed)
+        plain, files = known.connections, known.files
         if resting is not None:  # a new connection's feed is -1
-            feeds = np.fromiter(map(_FEED, plain), np.int64, len(plain))
-            files = np.where(np.append(resting, False)[feeds], np.int32(-1), files)
+            files = np.where(np.append(resting, False)[known.feeds], np.int32(-1), files)
         reads = self._reader.read(files)
-        room = SWEEP_BYTES - _READ_BYTES * int(np.count_nonzero(reads.sizes == _READ_BYTES))
-        unusual = (reads.sizes == 0) | (reads.sizes == _READ_BYTES)
-        unusual |= np.fromiter(map(len, map(_UNREAD, plain)), bool, len(plain))
-        if new:
-            unusual |= np.fromiter(map(new.__contains__, plain), bool, len(plain))
+        is_full = reads.sizes == _READ_BYTES
+        room = SWEEP_BYTES - _READ_BYTES * int(np.count_nonzero(is_full))
+        unusual = (reads.sizes == 0) | is_full | known.unfinished
+        unusual[new] = True
         first = {plain[index]: reads.of(index) for index in np.flatnonzero(unusual).tolist()}
         for index in np.flatnonzero(reads.sizes == 0).tolist():
             _end_by_reset(plain[index].socket, wanted=False)
@@ -132,8 +153,10 @@ class Feeders:
             connection.unread += data
         self.busy = any(len(data) == _READ_BYTES for data in first.values())
         self._read_backlogs([c for c, data in first.items() if self._may_have_more(c, data)], room)
-        changed, self._changed = self._changed, {}
-        return Sweep(list(first | changed), self.behind, plain, reads)
+        self._handed, self._changed = list(first | self._changed), {}
+        return Sweep(
+            self._handed, self.behind, plain, reads, known.feeds, known.receivers, known.unfinished
+        )
 
     def reassign(self, connection: Connection, receiver: int) -> None:
         """The next sweep gives it as a new connection of that receiver."""

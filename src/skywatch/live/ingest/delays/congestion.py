@@ -6,12 +6,10 @@ else their flow collapses.
 """
 
 import math
-import operator
-from itertools import compress
 
 import numpy as np
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED
 from skywatch.live.ingest.connections.connection import DEAD_S, Connection, Sweep
@@ -20,7 +18,6 @@ _LATE = CLOCKED | BACKLOG
 _FEWEST, _SHARE = 3, 0.25  # of the receivers just heard. TCP shares a narrow link very unevenly.
 _HOLE_S = 1.0  # a path that only loses a packet now and then has resent it by then
 _NOBODY = np.zeros(0, np.intp)
-_SENDER = operator.attrgetter("sender")
 
 
 class Congestion:
@@ -38,11 +35,9 @@ class Congestion:
 
         The `thinned` receivers are sending far less than usual.
         """
-        receivers = receptions["receiver"].astype(np.intp)
-        if (more := int(receivers.max(initial=-1)) + 1 - len(self._heard)) > 0:
+        while (more := _note_heard(receptions, float(now), self._flags, self._heard)) > 0:
             self._flags = np.pad(self._flags, (0, more))
             self._heard = np.pad(self._heard, (0, more), constant_values=-math.inf)
-        self._flags[receivers], self._heard[receivers] = receptions["flags"], now
         is_heard, is_held_up = self._heard > now - LIVE_S, np.zeros(len(self._heard), bool)
         is_held_up[self._held_up(sweep, now) if sweep else []] = True
         thinned = thinned[thinned < len(self._heard)]
@@ -54,10 +49,21 @@ class Congestion:
 
     def _held_up(self, sweep: Sweep, now: float) -> list[int]:
         """Receivers with no counter. Asking costs a system call, so those just read are spared."""
-        rows = np.fromiter(map(_SENDER, sweep.plain), np.intp, len(sweep.plain))
         is_doubted = (self._flags & CLOCKED == 0) & (self._heard < now) & np.isfinite(self._heard)
-        asked = {*self._holes, *compress(sweep.plain, np.isin(rows, np.flatnonzero(is_doubted)))}
+        places = np.flatnonzero(np.append(is_doubted, False).take(sweep.receivers, mode="clip"))
+        asked = {*self._holes, *(sweep.plain[place] for place in places.tolist())}
         self._holes = {c: self._holes.get(c, now) for c in asked if not c.closed and c.has_hole}
         lasting = (each for each, since in self._holes.items() if since <= now - _HOLE_S)
         held_up = (int(each.sender) for each in lasting if each.unheard_s < DEAD_S)
         return [row for row in held_up if row < len(self._heard)]  # it may have a new row
+
+
+@kernel
+def _note_heard(receptions: Array, now: float, flags: Array, heard: Array) -> int:
+    """Returns how many more receivers it needs room for."""
+    needed = len(heard)
+    for copy in receptions:
+        needed = max(needed, copy.receiver + 1)
+        if copy.receiver < len(heard):
+            flags[copy.receiver], heard[copy.receiver] = copy.flags, now
+    return needed - len(heard)

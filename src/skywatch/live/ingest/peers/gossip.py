@@ -5,7 +5,7 @@ from itertools import compress
 import numpy as np
 from prometheus_client import Counter
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, Batch
 from skywatch.live.ingest.batching.batcher import Batcher
@@ -28,16 +28,15 @@ class Gossip:
         self._feeders, self._batcher = feeders, batcher
         self._count = 0
         self._ignoring: dict[Connection, int] = {}  # for how many reports
-        self._hearing: Array = np.zeros(0, np.int64)
+        self._hearing: Array = np.zeros(0, bool)  # by receiver, since the last report
         self._more_to_come = False  # so a silent feeder may hold frames
 
     def note(self, batch: Batch, *, more_to_come: bool = False) -> None:
         """Only a long frame with a sound checksum shows an antenna. Noise passes for short ones."""
         self._more_to_come = more_to_come
         for copies in (batch.receptions, batch.unplaced):
-            is_proof = (copies["flags"] & BACKLOG == 0) & (copies["head"] >> 27 != _ALL_CALL)
-            heard = np.flatnonzero(np.bincount(copies["receiver"][is_proof]))
-            self._hearing = np.union1d(self._hearing, heard)
+            while (more := _note_hearing(copies, self._hearing)) > 0:
+                self._hearing = np.pad(self._hearing, (0, more))
 
     def exchange(self, heard: list[Report], now: float, health: Health) -> Report:
         """Act on the reports since the last call, this node's own among them, and make the next."""
@@ -60,7 +59,7 @@ class Gossip:
         chosen = self._to_describe(receivers)
         stations = self._batcher.intake.describe(feeds[chosen], now)
         feeders = len(roll.staying) if health.has_room else None
-        hearing, self._hearing = as_bits(self._hearing), self._hearing[:0]
+        hearing, self._hearing[:] = as_bits(np.flatnonzero(self._hearing)), False
         return Report(
             self._ingest,
             health.prompt,
@@ -160,6 +159,17 @@ class Gossip:
         rounds, group = divmod(self._count, groups)
         due = np.flatnonzero(twice & (receivers % groups == group))[:: 1 if rounds % 2 else -1]
         return np.asarray(due[np.unique(receivers[due], return_index=True)[1]])
+
+
+@kernel
+def _note_hearing(copies: Array, hearing: Array) -> int:
+    """Returns how many more receivers it needs room for."""
+    needed = len(hearing)
+    for copy in copies:
+        needed = max(needed, copy.receiver + 1)
+        if copy.receiver < len(hearing) and copy.head >> 27 != _ALL_CALL:
+            hearing[copy.receiver] |= copy.flags & BACKLOG == 0
+    return needed - len(hearing)
 
 
 def _idle_together(one: Connection, other: Connection) -> bool:

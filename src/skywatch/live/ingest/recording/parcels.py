@@ -19,7 +19,7 @@ from typing import Final, NamedTuple, Self
 
 import numpy as np
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
 from skywatch.live.ingest.recording.spares import Overdue, Spares
@@ -64,7 +64,7 @@ class Parcel:
     time: float  # of its tick
     count: int
     cost: int  # to scorers, in old receptions. They skip the excess of a flood.
-    receivers: Array  # those whose receptions it has
+    receivers: Array  # those whose receptions it has; some may be there twice
     batch: Batch | None  # None while it is only on the disk
     backlog: bool = False
     held: bool = False
@@ -74,8 +74,9 @@ class Parcel:
 
     @classmethod
     def of(cls, time: float, batch: Batch, *, backlog: bool) -> Self:
-        receivers = np.flatnonzero(np.bincount(batch.receptions["receiver"])).astype(np.int32)
-        count, excess = len(batch.receptions), np.count_nonzero(batch.receptions["flags"] & EXCESS)
+        receivers = np.empty(count := len(batch.receptions), np.int32)
+        receivers = receivers[: _list_receivers(batch.receptions, receivers)].copy()
+        excess = _count_flagged(batch.receptions, EXCESS)
         cost = count - int(excess * _EXCESS_SAVES)
         return cls(time, count + len(batch.unplaced), cost, receivers, batch, backlog)
 
@@ -430,13 +431,31 @@ class Parcels:
 
 def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
     """The batch in parts, and whether each is a backlog or a flood. A small one stays."""
-    old = batch.receptions["flags"] & (BACKLOG | EXCESS) > 0
-    if np.count_nonzero(old) < OLD_RECEPTIONS:
+    if _count_flagged(batch.receptions, BACKLOG | EXCESS) < OLD_RECEPTIONS:
         return [(batch, False)] if any(map(len, batch)) else []
+    old = batch.receptions["flags"] & (BACKLOG | EXCESS) > 0
     backlog, size = batch.receptions.compress(old), OLD_RECEPTIONS
     parts = [backlog[start : start + size].copy() for start in range(0, len(backlog), size)]
     live = batch._replace(receptions=batch.receptions.compress(~old))
     return [*((empty_batch()._replace(receptions=part), True) for part in parts), (live, False)]
+
+
+@kernel
+def _count_flagged(receptions: Array, flags: int) -> int:
+    count = 0
+    for reception in receptions:
+        count += reception.flags & flags != 0
+    return count
+
+
+@kernel
+def _list_receivers(receptions: Array, receivers: Array) -> int:
+    """Lists the receiver of each run, and returns how many runs there are."""
+    count, last = 0, -1
+    for reception in receptions:
+        receivers[count] = reception.receiver
+        count, last = count + (reception.receiver != last), reception.receiver
+    return count
 
 
 def _ranges(numbers: list[int]) -> list[int]:

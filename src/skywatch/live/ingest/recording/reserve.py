@@ -29,15 +29,19 @@ class Reserve:
         self._path, self._lock = path, threading.Lock()
         self._places: dict[int, slice] = {}  # of each parcel's bytes, by its number
         self._end = 0  # of all that was written since it was last empty
+        self._was_allocated = False  # by this run, so that it has no holes
 
     def allocate(self) -> None:
         """Give it its whole size. Raises OSError if the disk refuses. It must hold no parcel."""
+        if self._was_allocated and self._size() == RESERVE_BYTES:
+            return
         try:
             with self._path.open("ab") as file:
                 os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
             if self._path.stat().st_blocks * 512 < RESERVE_BYTES:  # as on ZFS
                 self._path.write_bytes(os.urandom(RESERVE_BYTES))
             sync(self._path, self._path.parent)
+            self._was_allocated = True
         except OSError:
             self._path.unlink(missing_ok=True)  # so that the next try has a sound file
             raise
