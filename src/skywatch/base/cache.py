@@ -16,6 +16,7 @@ from numpy.typing import DTypeLike
 from skywatch.base.jit import Array, Record, inner
 
 LINE = 64
+_HUGE_PAGE = 2 << 20
 _COMPILED = not config.DISABLE_JIT
 
 
@@ -24,8 +25,9 @@ def lined_zeros(shape: tuple[int, ...], dtype: DTypeLike, *, sparse: bool = Fals
 
     Unless it is to stay `sparse`, a large one gets huge pages.
     """
-    size = math.prod(shape) * np.dtype(dtype).itemsize
-    room = mmap.mmap(-1, size + LINE, mmap.MAP_PRIVATE)
+    size = math.prod(shape) * np.dtype(dtype).itemsize + LINE
+    spare = -size % _HUGE_PAGE if size > _HUGE_PAGE else 0  # Linux aligns only whole ones
+    room = mmap.mmap(-1, size + spare, mmap.MAP_PRIVATE)
     if not sparse:
         with suppress(OSError):  # the kernel has none
             room.madvise(mmap.MADV_HUGEPAGE)

@@ -21,7 +21,7 @@ from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.resuming import keep_up, take_evidence, take_up
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.samples import Samples, Training, sightings_in
-from skywatch.core.engine.sequencing.context import feeds_of
+from skywatch.core.engine.sequencing.context import FEED, feeds_of
 from skywatch.core.engine.sequencing.grouping import group
 from skywatch.core.engine.sequencing.identity.memos import MOST_AT_ONCE
 from skywatch.core.engine.sequencing.naming import vote
@@ -30,6 +30,7 @@ from skywatch.core.engine.sequencing.redating import pick_for_couplings
 from skywatch.core.engine.snapshot import Keep, Snapshot
 from skywatch.core.engine.sorting import by_aircraft
 from skywatch.core.engine.tracking.belated import runs_in
+from skywatch.core.engine.tracking.lateness import delays_of
 from skywatch.core.engine.tracking.tracker import Tracker
 from skywatch.core.engine.visit import visit
 from skywatch.core.intake.records import Batch
@@ -51,7 +52,10 @@ class Engine:
         self._oversized_ticks, self._now = 0, 0.0
         self.broken_ticks = 0
         """How many of its ticks have broken one of the `invariants`."""
+        self.teaches = True
+        """If not, its ticks take no samples. Nothing else depends on this."""
         self._model: Model | None = None
+        self._feeds: Array = np.zeros(0, FEED)
         self._scratch = new_scratch()
         self._work = new_work(0)
         self._out = new_output(0, 0, 0)
@@ -69,8 +73,8 @@ class Engine:
         self._now, batch = now, batch._replace(receptions=receptions)
         self.listening.update(batch.uptimes, len(model.clocks))
         tick = self._tick_at(model, now, issued)
-        picked = np.empty(len(receptions), bool)
-        pick_for_couplings(receptions, self._feeds, picked)
+        picked = np.empty(len(receptions) * self.teaches, bool)
+        pick_for_couplings(receptions[: len(picked)], self._shares, picked)
         copies = receptions.compress(picked)  # before they are redated
         self._group(receptions, slots, tick)
         self._name(batch.squitters, now)
@@ -89,7 +93,7 @@ class Engine:
         if len(no_fix) or len(tracks):
             training = training._replace(sightings=sightings_in(no_fix, tracks))
         outcome = replace(outcome, no_fix=no_fix, degraded=degraded, fixed=fixed, tracks=tracks)
-        belated = runs_in(batch, tick.now, self._feeds, tick.sites, self._tracker.followed.rows)
+        belated = runs_in(batch, tick, self._tracker.followed.rows)
         return replace(outcome, belated=belated), training
 
     def owed_looks(self) -> Array:
@@ -170,14 +174,17 @@ class Engine:
     def _tick_at(self, model: Model, now: float, issued: float) -> Tick:
         return Tick(
             float(now), float(issued), model.sites.places, model.all_clocks, self._feeds,
-            self.listening.spans, self._crowd, self._scratch, model.zones,
+            self.listening.spans, self._crowd, self._scratch, model.zones, self._delays,
+            self.teaches,
         )  # fmt: skip
 
     def _use(self, model: Model) -> None:
         if self._model is None or model.sites is not self._model.sites:
             self._first_rows = first_rows(model.sites.ids)
         if model is not self._model:
-            self._feeds, self._crowd = feeds_of(model, self._first_rows), crowd_of(model)
+            self._feeds = feeds_of(model, self._first_rows, self._feeds)
+            self._crowd = crowd_of(model)
+            self._shares, self._delays = self._feeds["share"].copy(), delays_of(self._feeds)
             self._model = model
 
     def _group(self, receptions: Array, slots: Array, tick: Tick) -> None:

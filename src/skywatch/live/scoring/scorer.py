@@ -23,6 +23,7 @@ from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.samples import no_training
 from skywatch.formats.planes import from_planes, to_planes
 from skywatch.history.models import changes
+from skywatch.live.delivery import answers
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.routing import Routing
 from skywatch.live.ingest.for_scorers.headroom import Headway
@@ -46,6 +47,7 @@ _LAG = Gauge("skywatch_scorer_lag_seconds", "How far the shard's watermark is be
 
 def warm_the_rest() -> None:
     compiling.warm_the_rest()
+    answers.warm()
     from_planes(to_planes(np.zeros(1)))
     changes.between(np.zeros((1, 1), np.uint8), np.ones((1, 1), np.uint8))
 

@@ -89,7 +89,7 @@ class ShardState:
 
     async def rerun(self, progress: Progress) -> Outcome:
         """Run the log's next entry again. It must not be a seal."""
-        self.dirty = True
+        self.dirty, self.engine.teaches = True, False
         slices = await self.inputs.retake(progress.now, progress.consumed)
         model = await self.models.at(progress.calibration)
         began = (uptime_s := asyncio.get_running_loop().time)()
@@ -122,7 +122,7 @@ class ShardState:
         self, writer: Writer, due: TickInput, clock: float, routing: Routing, report: Report | None
     ) -> tuple[SavedTick, Training]:
         """Run a new tick and commit it."""
-        self.dirty = True
+        self.dirty = self.engine.teaches = True
         progress, model = self._progress_after(due, clock, report), self.models.current.model
 
         def route(outcome: Outcome) -> tuple[SavedTick, bytes]:

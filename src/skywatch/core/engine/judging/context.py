@@ -44,6 +44,8 @@ class Tick(NamedTuple):
     crowd: Crowd
     scratch: Scratch
     zones: Array
+    delays: Array  # see `tracking.lateness`
+    teaches: bool  # samples are wanted
 
 
 @by_reference

@@ -26,6 +26,7 @@ from skywatch.core.engine.samples import (
 from skywatch.core.engine.sequencing.context import Feed
 from skywatch.core.engine.sequencing.position import motion
 from skywatch.core.engine.sequencing.records import Message, is_convicted
+from skywatch.core.engine.sequencing.warming import warm_feeds
 from skywatch.core.intake.records import HEARSAY
 
 _LEAST_COPIES = 6
@@ -39,7 +40,7 @@ _JUMP_LASTED, _JUMP_S = 4, 60.0  # more messages than a one-second glitch has
 def send_prompt(sky: Sky, slot: int, message: Message, which: int, tick: Tick, out: Output) -> None:
     """Offer a message. Of a track in trouble every second one is taken, to keep zones current."""
     track, counts = sky.tracks[slot, which], out.counts[0]
-    if not message.corroborated and message.seq % _LONE_EVERY:
+    if not tick.teaches or (not message.corroborated and message.seq % _LONE_EVERY):
         return
     warned = sky.aircraft[slot].incident.began != 0
     troubled = message.corroborated and not track.clean_since and (warned or track.jumped)
@@ -58,7 +59,7 @@ def send_settled(
 ) -> None:
     """Offer a message whose late copies are in."""
     counts = out.counts[0]
-    if not (message.corroborated and message.share > _draw(message)):
+    if not (tick.teaches and message.corroborated and message.share > _draw(message)):
         return
     fair = message.seq % _SETTLED_EVERY == 0
     if fair or _is_wanted_late(message, sky.copies, tick.feeds):
@@ -120,6 +121,7 @@ def _add_copies(
     """Those that are wanted, and enough others to check them against."""
     own, drawn = copies[message.copies : message.copies + message.count], _draw(message)
     spare, count, hearers = _LEAST_COPIES, 0, 0
+    warm_feeds(own, feeds)
     for copy in own:
         hearers += not copy.flags & HEARSAY
         spare -= copy.receiver < len(feeds) and feeds[copy.receiver].share > drawn

@@ -18,6 +18,7 @@ from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, Message
 from skywatch.core.engine.sequencing.warming import COPY_BYTES, JUDGED_BYTES, MESSAGE_BYTES
 
 _CURSORS_AT = offset_of(AIRCRAFT, "cursors")
+_TAIL_AT, _AIRCRAFT_BYTES = offset_of(AIRCRAFT, "adrift_at") // LINE * LINE, AIRCRAFT.itemsize
 _WINDOW_AT, _FINGERPRINT_AT = offset_of(TRACK, "window"), offset_of(TRACK, "fingerprint")
 _TALLY_AT = _FINGERPRINT_AT + offset_of(FINGERPRINT, "tally")
 _RIVALS_AT = _FINGERPRINT_AT + offset_of(FINGERPRINT, "rivals")
@@ -31,6 +32,7 @@ def warm_visits(sky: Sky, slots: Array, cursors: Array, now: float) -> None:
     """What it takes to judge each aircraft's newest message, and to settle its oldest."""
     for slot in slots:
         prefetch(sky.aircraft[slot], 0, _CURSORS_AT + LINE)
+        prefetch(sky.aircraft[slot], _TAIL_AT, _AIRCRAFT_BYTES)
         prefetch(sky.tracks[slot, 0], 0, _WINDOW_AT + LINE)
         prefetch(sky.tracks[slot, 0], _FINGERPRINT_AT, _TALLY_AT + LINE)
         prefetch(sky.tracks[slot, 1], 0, 1)

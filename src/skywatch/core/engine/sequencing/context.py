@@ -5,6 +5,7 @@ from typing import Generic, NamedTuple, Protocol, TypeAlias, TypeVar
 import numpy as np
 
 from skywatch.base.bundles import by_reference
+from skywatch.base.cache import LINE, lined_zeros
 from skywatch.base.jit import Array, kernel
 from skywatch.base.rows import Float32, Float64, Grid, Int32, Row, Rows, UInt8, UInt32, dtype_of
 from skywatch.core.engine.copies import Copy
@@ -62,12 +63,16 @@ class Feed(Row):
     footing: UInt8
 
 
-FEED = dtype_of(Feed)
+FEED = dtype_of(Feed, padded_to=LINE)
 
 
-def feeds_of(model: Model, first_rows: Array) -> Array:
-    """The few numbers of each receiver that every copy needs, packed to stay in the cache."""
-    feeds = np.zeros(len(model.radios), FEED)
+def feeds_of(model: Model, first_rows: Array, feeds: Array) -> Array:
+    """The few numbers of each receiver that every copy needs, in one line of the cache.
+
+    They replace the earlier `feeds` if they fit, since fresh pages cost more than filling them.
+    """
+    if len(feeds) != len(model.radios):
+        feeds = lined_zeros((len(model.radios),), FEED)
     _fill(feeds, model.radios, model.clocks, first_rows)
     return feeds
 

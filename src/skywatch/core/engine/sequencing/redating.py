@@ -12,8 +12,6 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.base.rows import Rows
-from skywatch.core.engine.sequencing.context import Feed
 from skywatch.core.engine.sequencing.dating import LONGEST_BATCH_S
 from skywatch.core.engine.sequencing.records import (
     NONE,
@@ -82,16 +80,16 @@ def lag_by_zero(reception: Record, feed: Record) -> tuple[float, int]:
 
 
 @kernel
-def pick_for_couplings(receptions: Array, feeds: Rows[Feed], picked: Array) -> None:
+def pick_for_couplings(receptions: Array, shares: Array, picked: Array) -> None:
     """By their bytes alone, so that a message's copies are picked alike whenever they come.
 
     A busy receiver's own share can fall to nothing, since clocks get enough of it through others'.
     """
-    least = min(_LEAST_RECEIVERS / max(len(feeds), 1), 1.0)
+    least = min(_LEAST_RECEIVERS / max(len(shares), 1), 1.0)
     for row, reception in enumerate(receptions):
         key = hash_of(int(np.int64(reception.head)), int(np.int64(reception.body)))
-        known = reception.receiver < len(feeds)
-        share = max(feeds[reception.receiver].share, least) if known else 0.0
+        known = reception.receiver < len(shares)
+        share = max(shares[reception.receiver], least) if known else 0.0
         picked[row] = (key >> 16 & 0xFFFF) < share * 0x10000
 
 

@@ -5,7 +5,7 @@ import numpy as np
 from skywatch.base.cache import LINE, offset_of, prefetch
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
-from skywatch.core.engine.copies import COPY
+from skywatch.core.engine.copies import COPY, Copy
 from skywatch.core.engine.sequencing.context import BLOCK, Feed, Sky
 from skywatch.core.engine.sequencing.records import MESSAGE, NONE, Message, bit_of
 
@@ -49,6 +49,14 @@ def warm_receptions(
                 prefetch(sky.messages[max(message.older, 0) if sought[place] else 0], 0, 1)
     _warm_histories(sky, opening[:new])
     return row
+
+
+@inner
+def warm_feeds(copies: Rows[Copy], feeds: Rows[Feed]) -> None:
+    """A loop that branches on each feed would wait for them one at a time."""
+    for copy in copies:
+        if copy.receiver < len(feeds):
+            prefetch(feeds[copy.receiver], 0, 1)
 
 
 @inner

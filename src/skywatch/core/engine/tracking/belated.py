@@ -14,9 +14,11 @@ from skywatch.base.geo import to_lat_lon
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.records import join
 from skywatch.base.rows import Float32, Float64, Int32, Row, Rows, UInt8, UInt16, dtype_of
+from skywatch.core.engine.judging.context import Tick
 from skywatch.core.engine.outcome import BELATED, Belated
 from skywatch.core.engine.sequencing.context import Feed
 from skywatch.core.engine.sequencing.position import cpr
+from skywatch.core.engine.tracking import lateness
 from skywatch.core.engine.tracking.gathering import pressure_altitude_m
 from skywatch.core.engine.tracking.no_fix import STANDS_S
 from skywatch.core.engine.tracking.records import Followed
@@ -48,32 +50,30 @@ class _Sign(Row):
 _SIGN = dtype_of(_Sign)
 
 
-def runs_in(batch: Batch, now: float, feeds: Array, sites: Array, followed: Array) -> Array:
+def runs_in(batch: Batch, tick: Tick, followed: Array) -> Array:
     """Returns an outcome's `belated`. `followed` is the tracker's table."""
     parts = []
     for copies, are_positions in (batch.receptions, True), (batch.unplaced, False):
         signs = np.empty(len(copies), _SIGN)
-        parts.append(signs[: _read(copies, are_positions, now, feeds, signs)])
-    if not any(
-        np.any((each["kind"] != _GOOD_NIC) & (each["kind"] != _GOOD_NACP)) for each in parts
-    ):
-        parts = [parts[0][:0]]  # and no early return, so that the first tick compiles the rest
-    signs = join(parts)
+        parts.append(signs[: _read(copies, are_positions, tick.now, tick.delays, signs)])
+    ailing = [
+        each["key"][(each["kind"] != _GOOD_NIC) & (each["kind"] != _GOOD_NACP)] for each in parts
+    ]
+    keys = np.unique(np.concatenate(ailing))  # no other aircraft has a run, and sorting is slow
+    signs = join([each.compress(np.isin(each["key"], keys)) for each in parts])
     signs = signs.take(np.lexsort([signs[n] for n in ("time", "connection", "receiver", "key")]))
     runs = np.zeros(2 * len(signs), BELATED)
-    return runs[: _find_runs(signs, feeds, sites, followed, runs)].copy()
+    return runs[: _find_runs(signs, tick.feeds, tick.sites, followed, runs)].copy()
 
 
 @kernel
-def _read(copies: Array, are_positions: bool, now: float, feeds: Rows[Feed], signs: Array) -> int:
+def _read(copies: Array, are_positions: bool, now: float, delays: Array, signs: Array) -> int:
     """Returns how many of the copies are late, and say something."""
     count = 0
     for copy in copies:
-        if copy.flags & (HEARSAY | EXCESS) or copy.receiver >= len(feeds):
-            continue
-        feed = feeds[int(copy.receiver)]
-        time = copy.server_time - copy.lag_s - feed.delay_s
-        if feed.set_aside or not (copy.flags & BACKLOG or time < now - STANDS_S):
+        time = lateness.sent_at(copy, delays)
+        is_late = copy.flags & BACKLOG or time < now - STANDS_S
+        if not is_late or copy.flags & (HEARSAY | EXCESS) or time == -math.inf:
             continue
         head, body = int(np.int64(copy.head)), int(np.int64(copy.body))
         if not head >> 31 or says_ground(head >> 24):  # an all-call reply shows too little

@@ -15,7 +15,7 @@ from skywatch.core.engine.judging.timing.ranges import HIGHEST_M
 from skywatch.core.engine.outcome import FIXED, NO_FIX, Fixed, NoFix, Outcome, Verdict, VerdictRow
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.context import Feed
-from skywatch.core.engine.tracking import degraded, no_fix
+from skywatch.core.engine.tracking import degraded, lateness, no_fix
 from skywatch.core.engine.tracking.gathering import pressure_altitude_m
 from skywatch.core.engine.tracking.pursuits import Pursuits
 from skywatch.core.engine.tracking.records import CLEAN, FOLLOWED, TIMED, UNCHECKED, Followed, Timed
@@ -44,6 +44,7 @@ class _Tick(NamedTuple):
     now: float
     sites: Array
     feeds: Rows[Feed]
+    delays: Array
 
 
 class _Output(NamedTuple):
@@ -66,7 +67,8 @@ class Tracker:
         """
         verdicts = np.asarray(judged.verdicts)[: judged.counts["verdicts"][0]]
         has_suspects = _take_verdicts(self.followed.rows, verdicts)
-        unplaced, poor, census, timed = self._take(batch, _Tick(tick.now, tick.sites, tick.feeds))
+        own = _Tick(tick.now, tick.sites, tick.feeds, tick.delays)
+        unplaced, poor, census, timed = self._take(batch, own)
         if not has_suspects:
             points = self.pursuits.tick(timed, verdicts[:0], self.followed.rows, roster, tick)
             return unplaced, poor, census, points
@@ -118,24 +120,24 @@ def _take_copies(
 ) -> tuple[int, tuple[int, int, int, int], int]:
     """Until the table is full. Returns the copies taken, each output's rows, and the room left."""
     listed, poor, counted, timed, census = 0, 0, 0, 0, int(tick.now / CENSUS_S)
+    last_key = slot = 0
     for row, copy in enumerate(copies):
         if not room:
             return row, (listed, poor, counted, timed), room
-        prefetch(table[home_of(table, key_of(copies[min(row + 16, len(copies) - 1)].head))], 0, 1)
-        if copy.flags & (BACKLOG | HEARSAY | EXCESS) or copy.receiver >= len(tick.feeds):
+        prefetch(table[home_of(table, key_of(copies[min(row + 48, len(copies) - 1)].head))], 0, 1)
+        time = lateness.sent_at(copy, tick.delays)
+        if copy.flags & (BACKLOG | HEARSAY | EXCESS) or time < tick.now - no_fix.STANDS_S:
             continue
         feed, key = tick.feeds[int(copy.receiver)], key_of(copy.head)
-        time = copy.server_time - copy.lag_s - feed.delay_s
-        if feed.set_aside or time < tick.now - no_fix.STANDS_S:
-            continue
-        slot = find(table, key)
+        if key != last_key:
+            last_key, slot = key, find(table, key)
         aircraft: Followed = table[slot]
         if not aircraft.key or aircraft.touched < tick.now - _REMEMBERED_S:
             room -= not aircraft.key
             table[slot] = _BLANK[0]
             aircraft.key, aircraft.first_receiver = key, feed.first_row
         aircraft.touched = tick.now
-        aircraft.corroborated |= feed.first_row != aircraft.first_receiver
+        aircraft.corroborated = aircraft.corroborated or feed.first_row != aircraft.first_receiver
         head, body = int(np.int64(copy.head)), int(np.int64(copy.body))
         if are_positions and has_position(body):
             if degraded.take_position(aircraft, body, copy.receiver, time):

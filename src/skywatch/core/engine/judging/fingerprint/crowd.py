@@ -6,6 +6,7 @@ from typing import Final, NamedTuple, Protocol
 import numpy as np
 
 from skywatch.base.bundles import by_reference
+from skywatch.base.cache import lined_zeros
 from skywatch.base.exact import sin_cos
 from skywatch.base.geo import Point, distance_m, east_north_up, to_point
 from skywatch.base.jit import Array, inner, kernel
@@ -127,7 +128,7 @@ def _priorities(places: Array) -> Array:
 
 
 def masts_at(places: Array) -> Array:
-    masts = np.zeros(len(places), MAST)
+    masts = lined_zeros((len(places),), MAST)
     _erect(masts, places)
     return masts
 

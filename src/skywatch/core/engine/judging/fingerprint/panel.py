@@ -6,7 +6,7 @@ from typing import Annotated, Final, NamedTuple
 import numpy as np
 
 from skywatch.base.bundles import by_reference
-from skywatch.base.cache import prefetch
+from skywatch.base.cache import offset_of, prefetch
 from skywatch.base.geo import Point, dot, east_north_up, to_lat_lon
 from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Float32, Float64, Grid, Int32, Row, Rows, UInt8, UInt32, dtype_of
@@ -16,7 +16,7 @@ from skywatch.core.engine.judging.fingerprint.tally import MOST_HEARERS, Tally, 
 from skywatch.core.engine.judging.listening import Span
 from skywatch.core.engine.judging.timing.mirror import across_line
 from skywatch.core.model.cells import COVERAGE, OUTCOME_OF_COUNT, WINDOW
-from skywatch.core.model.radios import RadioState, is_witness
+from skywatch.core.model.radios import RADIO, RadioState, is_witness
 
 _BEYOND_HORIZON_KM: Final = 110.0
 """A receiver this far out of the claim's reach may still be in reach of its rivals."""
@@ -28,7 +28,8 @@ MOST_PLACES: Final = 33
 
 _PROMPT_S: Final = 1.5
 
-_COVERAGE_BYTES: Final = COVERAGE.itemsize
+_COVERAGE_BYTES, _RADIO_BYTES = COVERAGE.itemsize, RADIO.itemsize
+_DELAY_AT, _AHEAD = offset_of(RADIO, "delay_s"), 12
 
 LEVEL: Final = 0
 ORDER: Final = 1
@@ -111,6 +112,8 @@ def seat_hearers(
 ) -> int:
     """Start a panel with those who heard, and return how many they are."""
     size = unvouched = 0
+    for receiver in tally.receiver[: tally.hearers]:
+        _warm(receiver, crowd, spans)
     for slot in range(tally.hearers):
         receiver, heard, measured = tally.receiver[slot], tally.heard[slot], tally.measured[slot]
         radio = crowd.radios[receiver]
@@ -146,7 +149,10 @@ def seat_silent(
     listed = crowd.listed[crowd.starts[square] : crowd.starts[square + 1]]
     size, height_km = seated, tally.alt_m / tally.messages / 1000
     floor = crowd.masts[listed[-1]].priority if len(listed) == MOST_LISTED else 0
-    for receiver in listed:
+    for receiver in listed[:_AHEAD]:
+        _warm(receiver, crowd, spans)
+    for place, receiver in enumerate(listed):
+        _warm(listed[min(place + _AHEAD, len(listed) - 1)], crowd, spans)
         mast, radio = crowd.masts[receiver], crowd.radios[receiver]
         if mast.priority <= tally.floor or size == seated + MOST_SILENT:
             floor = mast.priority
@@ -163,6 +169,14 @@ def seat_silent(
         if witness.heard and crowd.masts[witness.receiver].priority <= floor:
             witness.outcome = UNSAMPLED
     return size
+
+
+@inner
+def _warm(receiver: int, crowd: Crowd, spans: Rows[Span]) -> None:
+    prefetch(crowd.masts[receiver], 0, 1)
+    prefetch(crowd.radios[receiver], _DELAY_AT, _DELAY_AT + 1)
+    prefetch(crowd.radios[receiver], _RADIO_BYTES - 1, _RADIO_BYTES)
+    prefetch(spans[receiver], 0, 1)
 
 
 @inner

@@ -5,18 +5,21 @@ from typing import Annotated, Final
 
 import numpy as np
 
+from skywatch.base.cache import offset_of, prefetch
 from skywatch.base.exact import log
 from skywatch.base.geo import Point
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Float32, Float64, Int8, Int16, Int32, Row, Rows, UInt32, dtype_of
 from skywatch.core.engine.copies import Claim, Copy
-from skywatch.core.engine.judging.fingerprint.crowd import Mast
+from skywatch.core.engine.judging.fingerprint.crowd import MAST, Mast
+from skywatch.core.model.radios import RADIO
 
 MOST_HEARERS: Final = 24
 
 LEVEL_DB: Final = np.array([20 * log(max(byte, 1) / 255) / log(10) for byte in range(256)])
 """The Beast signal byte in dBFS. A byte of 0 means that the level is unknown."""
 _QUARTER_DB: Final = np.round(4 * LEVEL_DB).astype(np.int16)
+_DELAY_AT, _PRIORITY_AT = offset_of(RADIO, "delay_s"), offset_of(MAST, "priority")
 
 
 class Tally(Row):
@@ -63,8 +66,11 @@ def add(
     tally.z += claim.z
     tally.alt_m += claim.alt_m
     tally.messages += 1
-    for index in range(count):
-        copy = copies[index]
+    for copy in copies[:count]:
+        prefetch(radios[copy.receiver], _DELAY_AT, _DELAY_AT + 1)
+        if count > MOST_HEARERS:
+            prefetch(masts[copy.receiver], _PRIORITY_AT, _PRIORITY_AT + 1)
+    for copy in copies[:count]:
         slot = _slot(tally, copy.receiver, masts)
         if slot >= 0:
             late_s = copy.heard - claim.time - radios[copy.receiver].delay_s

@@ -29,6 +29,7 @@ from skywatch.core.engine.sequencing.records import (
     Aircraft,
     Message,
 )
+from skywatch.core.engine.sequencing.warming import warm_feeds
 from skywatch.core.intake.repeats import SAME_S
 
 _REPEATS, _MOVED_ON, _UNKNOWN = range(3)
@@ -44,7 +45,11 @@ def vet(aircraft: Aircraft, message: Message, sky: Sky, tick: Tick) -> None:
     if message.count <= max(message.count_judged, 1):
         return
     copies = sky.copies[message.copies : message.copies + message.count]
-    anchor, conduct = copies[_anchor(message, copies, tick.feeds)], NONE
+    conduct = _conduct(aircraft, message, sky.messages, tick.now) if message.judged else NONE
+    if conduct == _MOVED_ON:  # as it mostly has by now, which spares reading the feeds
+        return
+    warm_feeds(copies, tick.feeds)
+    anchor = copies[_anchor(message, copies, tick.feeds)]
     time, anchor_spread_s = dating.copy_sent_at(anchor, tick.feeds)
     for copy in copies[message.count_judged :]:
         sent, spread_s = dating.copy_sent_at(copy, tick.feeds)
