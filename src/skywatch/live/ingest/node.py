@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from prometheus_client import Gauge
 
 from skywatch.base.jit import Array
@@ -86,6 +87,8 @@ def warm() -> None:
     batch = batcher.cut(Feeders().sweep(), 1.0)
     gossip = Gossip(0, "", Feeders(), batcher)
     report = gossip.exchange([], 1.0, Health(True, True, True, False, 0))
+    gossip.peers.hear([replace(report, ingest=1)], 1.0)
+    gossip.peers.elsewhere(np.zeros(1, np.int64))
     batcher.intake.compare(batcher.feeds.all_open()[0], report.stations, 1.0)
     batcher.intake.reconnected(0, 1.0)
     batcher.intake.steady(1.0)

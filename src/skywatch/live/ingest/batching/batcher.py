@@ -133,14 +133,12 @@ class Batcher:
         return batch._replace(uptimes=uptimes, squitters=squitters)
 
     def _parse_reads(self, sweep: Sweep) -> Iterator[Array]:
-        feeds = sweep.feeds
-        for frames, unfinished in self._parser.parse_reads(sweep.reads, feeds, self._time):
-            for index, rest in unfinished:
-                sweep.plain[index].unread, sweep.unfinished[index] = rest, True
-            FRAMES.inc(len(frames))
-            yield frames
+        yield from self._parser.parse_reads(sweep.reads, sweep.feeds, self._time)
+        for index, rest in self._parser.unfinished.items():
+            sweep.plain[index].unread, sweep.unfinished[index] = rest, True
         counts = self._parser.frames_by_read
-        self.frames_by_feed[feeds[counts > 0]] += counts[counts > 0]
+        self.frames_by_feed[sweep.feeds[counts > 0]] += counts[counts > 0]
+        FRAMES.inc(int(counts.sum()))
 
     def _parse_pieces(self, pieces: list[Piece]) -> Array:
         """The FRAMEs, each with its feed as `receiver`. Unfinished ones are left for next time."""

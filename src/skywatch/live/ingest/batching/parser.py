@@ -34,6 +34,7 @@ class Parser:
         self._room: Array = np.zeros(0, FRAME)
         self._count = 0
         self.frames_by_read: Array = np.zeros(0, np.int64)  # of the last `parse_reads`
+        self.unfinished: dict[int, bytes] = {}  # the same: the frame that each such read ends in
 
     @property
     def frames(self) -> Array:
@@ -46,20 +47,18 @@ class Parser:
             self._room = np.zeros(2 * needed, FRAME)
         self._count = 0
 
-    def parse_reads(
-        self, reads: Reads, feeds: Array, time: float
-    ) -> Iterator[tuple[Array, list[tuple[int, bytes]]]]:
-        """Yields a few reads' frames at a time, and the index and bytes of each unfinished one."""
+    def parse_reads(self, reads: Reads, feeds: Array, time: float) -> Iterator[Array]:
+        """Yields a few reads' frames at a time."""
         chunks = np.zeros(len(feeds), _CHUNK)
         chunks["start"], chunks["length"] = reads.starts, reads.sizes.clip(0)
         chunks["feed"], chunks["time"] = feeds, time
         firsts = np.flatnonzero(np.diff(reads.starts // _BYTES_AT_ONCE, prepend=-1)).tolist()
+        self._begin(_BYTES_AT_ONCE + int(reads.sizes.max(initial=0)))
         for first, end in pairwise([*firsts, len(chunks)]):
-            some = chunks[first:end]
-            self._begin(int(some["length"].sum()))
-            self._count = _parse_chunks(reads.data, some, self._room)
-            cut = (first + np.flatnonzero(some["used"] < some["length"])).tolist()
-            yield self.frames, [(index, reads.of(index)[chunks["used"][index] :]) for index in cut]
+            self._count = _parse_chunks(reads.data, chunks[first:end], self._room)
+            yield self.frames
+        cut = np.flatnonzero(chunks["used"] < chunks["length"]).tolist()
+        self.unfinished = {index: reads.of(index)[chunks["used"][index] :] for index in cut}
         self.frames_by_read = chunks["end_frame"] - chunks["first_frame"]
 
     def parse_pieces(self, pieces: list[Piece]) -> Iterator[tuple[Connection, bytes, int, Array]]:

@@ -49,7 +49,7 @@ class Gossip:
             self._batcher.quarantines.hear(report.quarantines, now)
         roll, sending = self._feeders.roll, self._sending(now)
         stalled = self._stalled(sending, now)
-        sound = [pair for pair in roll.staying if pair[1] not in stalled]
+        sound = [c for c in roll.staying if c[1] not in stalled] if stalled else roll.staying
         if spare := self.peers.to_send_on(sound, sending, slow=health.slow, spooling=roll.spooling):
             self._feeders.send_away(spare)
             SENT_ON.inc(len(spare))
@@ -108,15 +108,16 @@ class Gossip:
         roll, peers = self._feeders.roll, self.peers
         rows = roll.receivers
         is_heard = (peers.elsewhere(rows) >= 0) | (peers.elsewhere(rows, here=True) >= 0)
-        twins = [
-            each for _, each in compress(roll.staying, is_heard | (np.bincount(rows)[rows] > 1))
-        ]
-        busy = {*rows[is_heard].tolist(), *sending.tolist()}
+        feeds = np.array([each.feed for _, each in roll.staying], np.int64)
+        is_live = feeds >= 0
+        is_live[is_live] = self._batcher.intake.are_live(feeds[is_live], now)
+        doubted = np.flatnonzero((is_heard | (np.bincount(rows)[rows] > 1)) & ~is_live)
+        is_busy = is_heard[doubted] | np.isin(rows[doubted], sending)
+        twins = (roll.staying[place][1] for place in doubted.tolist())
         return {
             each
-            for each in {*twins}.difference(self._live(twins, now))
-            if each.is_plain
-            and (each.sender in busy or self._more_to_come or each.unheard_s > PROBE_S + 1)
+            for each, busy in zip(twins, is_busy.tolist(), strict=True)
+            if each.is_plain and (busy or self._more_to_come or each.unheard_s > PROBE_S + 1)
         }
 
     def _sending(self, now: float) -> Array:

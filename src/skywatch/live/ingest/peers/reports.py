@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, kernel
 from skywatch.base.packing import pack, unpack
 from skywatch.live.ingest.batching.quarantines import Quarantine
 from skywatch.live.ingest.peers.pairs import Pairs
@@ -66,12 +66,21 @@ def as_bits(receivers: Array) -> Array:
 
 
 def _nodes_fed_by(receivers: Array, reports: Iterable[Report]) -> Array:
-    nodes = np.full(len(receivers), -1)
+    nodes, receivers = np.full(len(receivers), -1), receivers.astype(np.int64)
     for report in reports:
-        if len(report.connected):
-            bits = np.unpackbits(report.connected, count=int(receivers.max(initial=0)) + 1)
-            nodes[bits[receivers] > 0] = report.ingest
+        _mark(receivers, report.connected, report.ingest, nodes)
     return nodes
+
+
+@kernel
+def _mark(receivers: Array, bits: Array, node: int, nodes: Array) -> None:
+    for place, receiver in enumerate(receivers):
+        if receiver >> 3 < len(bits) and bits[receiver >> 3] >> (7 - (receiver & 7)) & 1:
+            nodes[place] = node
+
+
+def _listed_in(bits: Array) -> Array:
+    return np.flatnonzero(np.unpackbits(bits).view(bool))
 
 
 class Peers:
@@ -150,7 +159,7 @@ class Peers:
         own = np.array([row for row, _ in connections], np.int64)
         here = np.bincount(np.append(own, self._attached(here=True)))
         elsewhere = np.bincount(self._attached(here=False))
-        beside = [np.flatnonzero(np.unpackbits(r.connected)) for r in self._reports(here=True)]
+        beside = [_listed_in(r.connected) for r in self._reports(here=True)]
         doubled = np.flatnonzero(np.bincount(np.concatenate([sending, *beside])) > 1)
         self.pairs.note(here, elsewhere, sending, doubled, self._count - self._changed)
         paired: set[tuple[int, object]] = {connections[at] for at in np.flatnonzero(here[own] > 1)}
@@ -209,8 +218,7 @@ class Peers:
     def _attached(self, *, here: bool) -> Array:
         """Each receiver, once for each of those nodes that it has a connection to."""
         bits = [r.connected if r.attached is None else r.attached for r in self._reports(here=here)]
-        rows = [np.flatnonzero(np.unpackbits(each)) for each in bits]
-        return np.concatenate([np.zeros(0, np.int64), *rows])
+        return np.concatenate([np.zeros(0, np.int64), *map(_listed_in, bits)])
 
     def _movable(self, receivers: Iterable[int]) -> tuple[list[int], list[int]]:
         """Those that feed twice, and those that feed once.

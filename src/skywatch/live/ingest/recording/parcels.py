@@ -35,7 +35,7 @@ HURRIED_RECEPTIONS: Final = 30_000
 OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry, at a `pace` of 1. They cost scorers more than live ones."""
 SIFTED_RECEPTIONS: Final = 400_000
-"""More of a backlog, after each entry. It takes about a tenth of a second."""
+"""More of a backlog, after each entry. It takes about 40 ms."""
 HOLD_AFTER_S: Final = 0.3
 KEPT_IN_MEMORY: Final = 1_000_000
 """Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
