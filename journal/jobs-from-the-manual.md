@@ -15,7 +15,7 @@ Gateways were killed with SIGKILL in three ways: once, again and again for 65 s 
 | Recover a machine | One was killed and its folder deleted. After the runbook's `replace`, `status` passed in 30 s. | It had a gateway. |
 | 1. `sbs` | readsb showed 114 of 114 samples of spoofed aircraft within the radius of the truth. With both readsbs feeding the cluster, 45 incidents named the 35 spoofed aircraft and no other. | 139 of 139 were. 231 of 231 samples of jammed aircraft were within the radius of their track point. |
 | 2. One server | It grew under load, and `status` passed within 80 s. Verdicts from before were on the new machines. `promtool` passed the rules. The unit was not run, nor the dashboard loaded. | Operators went on at the other two. |
-| 3. Airspace | Events, a gap, the report and the NOTAM named it, and the last two gave levels. | Events and the report did. |
+| 3. Airspace | Events, a gap, the report and the NOTAM named it. All but the pages gave levels. | Events and the report did. |
 | 4. Woken once | With two tabs, each event gave one sound and one notification. Slack and Alertmanager got one page and one closing. The filtered webhook got no update. | The same for two more events' openings, and the hand-over page worked. |
 | 5. Airlines | Routes gave affected, thin, blind and unknown stretches. After 25 receivers were revoked, a leg over them was `blind`. | Routes worked. Both fleets got only their own aircraft, in 26 and 43 rows. |
 | 6. Playback | The slider and the three exports worked. | The same. |
@@ -25,7 +25,7 @@ Gateways were killed with SIGKILL in three ways: once, again and again for 65 s 
 
 The truth has no rows for a jammed aircraft. So its track points were checked in the 2 s before its next position message, and 3,249 of 3,249 were within their radius.
 
-A BOM, CRLF, `Latitude,Longitude`, and Parquet timestamps with and without a zone were all read, and the recordings gave the same counts of verdicts. An operator with no aircraft got nothing of others' from 12 routes,
+A BOM, CRLF, `Latitude,Longitude`, and Parquet timestamps with and without a zone were all read, and the recordings gave the same counts of verdicts. An operator with no aircraft got nothing of others' from 13 routes,
 and another operator's incident and private sectors were withheld. A fleet does get the network's map of interference, and the events on a route that it posts.
 
 ## Faults
