@@ -244,3 +244,29 @@ def test_the_archivers_that_refill_in_one_data_centre_share_its_ration(places, s
         return now() - began
 
     assert simulate(scenario, seed=0) == pytest.approx(seconds, abs=0.01)
+
+
+def test_with_a_third_of_the_archivers_down_a_new_segment_is_asked_only_of_those_with_it(
+    run, monkeypatch
+):
+    request, answers = FakeBus.request, []
+
+    async def noted(bus, subject, data, timeout_s, at=""):
+        if not subject.startswith("archive.read"):
+            return await request(bus, subject, data, timeout_s)
+        answers.append(b"")
+        place = len(answers) - 1
+        answers[place] = await request(bus, subject, data, timeout_s)
+        return answers[place]
+
+    async def story(rig):
+        await asyncio.sleep(5)
+        for machine in "ijkl":
+            rig.archivers[machine].kill()
+        await asyncio.sleep(60)
+        monkeypatch.setattr(FakeBus, "request", noted)
+        await asyncio.sleep(300)
+        assert len(answers) > 100
+        assert answers.count(b"") < 0.1 * len(answers)
+
+    run(story, machines="abcdefghijkl")

@@ -55,6 +55,13 @@ class Backlog:
         domains = self._node.newest_layout.archive_domains
         return len({domains[each.machine] for each in self.archivers() if each.name in names})
 
+    def is_silent(self, archiver: str) -> bool:
+        return archiver not in self._heard or self._heard[archiver][0] <= _now()
+
+    def doubt(self, archiver: str, number: int) -> int:
+        """0 if it says that it holds this new segment, 2 if it is silent, and else 1."""
+        return 2 if self.is_silent(archiver) else int(number not in self._heard[archiver][1].held)
+
     def refilling_here(self) -> int:
         """How many archivers of this data centre are. Zero unless there is another data centre."""
         layout = self._node.newest_layout

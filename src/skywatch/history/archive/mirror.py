@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from datetime import timedelta
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TYPE_CHECKING, Final
 from weakref import WeakValueDictionary
 
@@ -39,10 +39,9 @@ class Mirror:
         self._node, self._folder, self._catalogue, self._backlog = node, folder, catalogue, backlog
         self._uploader = uploader = Uploader(node, folder, catalogue, backlog)
         self._released = 0  # as the uploader last said
-        self.for_new = Sources.of_archiver(node, folder, lambda: uploader.bucket, 1.0)
-        self._for_old = Sources.of_archiver(
-            node, folder, lambda: uploader.bucket, _REFILL_PATIENCE_S
-        )
+        sources = partial(Sources.of_archiver, node, folder, lambda: uploader.bucket)
+        self.for_new = sources(1.0, backlog.doubt)
+        self._for_old = sources(_REFILL_PATIENCE_S, backlog.doubt)
         self._locks = WeakValueDictionary[int, asyncio.Lock]()
         self._lacking: set[int] = set()
         self._ration = Ration(lambda: backlog.refilling_here() if self._lacking else 0)
@@ -201,13 +200,11 @@ class Mirror:
         """
         if self._node.machine in self._node.newest_layout.leavers:
             return
-        rightful = [
-            *map(
-                self._for_old.remote,
-                holders(self._backlog.archivers(), segment.number, self._places()),
-            )
-        ]
+        specs = holders(self._backlog.archivers(), segment.number, self._places())
+        rightful = [*map(self._for_old.remote, specs)]
         if not self._belongs_here(segment.number):
+            if any(self._backlog.is_silent(spec.name) for spec in specs):
+                return
             for remote in rightful:  # this costs them little, unlike the check
                 if remote.failed_lately or not await remote.has(segment):
                     return

@@ -27,7 +27,7 @@ from skywatch.history.archive.manifest import (
     decode_manifest,
     encode_manifest,
 )
-from skywatch.history.archive.placement import holders
+from skywatch.history.archive.placement import COPIES, ranked
 from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.s3 import StoreError
 from skywatch.history.archive.shelf import Shelf
@@ -59,7 +59,10 @@ class Sources:
         places: Callable[[], dict[str, str]] = dict,
         patience_s: float = 1.0,
         bucket: Callable[[], Awaitable[Bucket | None]] = lambda: asyncio.sleep(0),
+        doubt: Callable[[str, int], int] = lambda _archiver, _segment: 0,
     ) -> None:
+        """`doubt` ranks archivers by how unlikely they are to give a segment."""
+        self._doubt = doubt
         self._bus, self._folders, self._archivers = bus, folders, archivers
         self._places, self._patience_s, self._bucket = places, patience_s, bucket
         self._remotes: dict[tuple[str, str], Remote] = {}
@@ -97,7 +100,12 @@ class Sources:
 
     @classmethod
     def of_archiver(
-        cls, node: Node, folder: Folder, bucket: Callable[[], Bucket | None], patience_s: float
+        cls,
+        node: Node,
+        folder: Folder,
+        bucket: Callable[[], Bucket | None],
+        patience_s: float,
+        doubt: Callable[[str, int], int],
     ) -> Self:
         def others() -> list[NodeSpec]:
             archivers = node.newest_layout.with_role(Role.ARCHIVER)
@@ -110,6 +118,7 @@ class Sources:
             lambda: node.newest_layout.places,
             patience_s,
             lambda: asyncio.sleep(0, bucket()),
+            doubt,
         )
 
     def remote(self, archiver: NodeSpec) -> Remote:
@@ -217,11 +226,15 @@ class Sources:
         name = segment.name
         for folder in self._folders:
             yield partial(_read_folder, folder, name), False
-        archivers = self._archivers()
-        likely = [self.remote(each) for each in holders(archivers, segment.number, self._places())]
-        remotes = sorted(
-            map(self.remote, archivers), key=lambda r: (r.failed_lately, r not in likely, r.load)
-        )
+        line = ranked(self._archivers(), segment.number, self._places())
+
+        def drawbacks(place: int) -> tuple[bool, int, int, int, float]:
+            """The rightful holders share the work. Those next in line stood in for them."""
+            remote, doubt = self.remote(line[place]), self._doubt(line[place].name, segment.number)
+            rank = max(place + 1, COPIES)
+            return remote.failed_lately, doubt, remote.doubt(name), rank, remote.load
+
+        remotes = [self.remote(line[place]) for place in sorted(range(len(line)), key=drawbacks)]
         ahead = sum(not remote.failed_lately for remote in remotes)
         for remote in remotes[:ahead]:
             yield partial(remote.read, name), False

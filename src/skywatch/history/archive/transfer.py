@@ -24,6 +24,7 @@ _ASK_S: Final = 2.0
 _CHUNK_S: Final = 10.0
 _CHECK_S: Final = 30.0
 _DOUBT_S: Final = 30.0
+_REMEMBERED: Final = 16
 _SOUND: Final = b"sound"
 
 
@@ -62,6 +63,7 @@ class Remote:
 
     def __init__(self, bus: Bus, spec: NodeSpec, patience_s: float) -> None:
         self._bus, self._spec, self._patience_s = bus, spec, patience_s
+        self._gave: dict[str, bool] = {}  # by segment, when it was last asked
         self._window = 1.0
         self._asked = self._files = 0
         self._answered = asyncio.Event()
@@ -78,6 +80,10 @@ class Remote:
     @property
     def load(self) -> float:
         return self._files / self._window
+
+    def doubt(self, segment: str) -> int:
+        """0 if it has just given a file of this segment, 2 if it has just lacked one, else 1."""
+        return 1 if segment not in self._gave else 2 * (not self._gave[segment])
 
     async def has(self, segment: Segment) -> bool:
         """By its manifest alone."""
@@ -106,6 +112,9 @@ class Remote:
             return b""
         finally:
             self._files -= 1
+        self._gave[segment] = bool(chunks[0])
+        if len(self._gave) > _REMEMBERED:
+            del self._gave[next(iter(self._gave))]
         return b"".join(chunks)
 
     async def _wait_for_room(self) -> None:

@@ -60,7 +60,7 @@ class Uploader:
     def __init__(self, node: Node, folder: Folder, catalogue: Catalogue, backlog: Backlog) -> None:
         self._node, self._catalogue, self._backlog = node, catalogue, backlog
         self._path = node.data_dir / "object-store.json"
-        self._sources = Sources.of_archiver(node, folder, lambda: self.bucket, patience_s=0.2)
+        self._sources = Sources.of_archiver(node, folder, lambda: self.bucket, 0.2, backlog.doubt)
         self._place: ObjectStore | None = None
         self._progress = _Progress("")
         self._troubles: dict[int, str] = {}  # by segment
