@@ -5,6 +5,7 @@ from typing import Final
 
 from skywatch.base.geo import dot, east_north_up, minus
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.core.engine.judging.timing.ranges import MAX_RANGES
 from skywatch.core.learning.clocks import ties, unproven, vantage
 from skywatch.core.learning.clocks.tracks import (
     FRESH_S,
@@ -79,8 +80,11 @@ def _has_lapsed(track: Record, now: float) -> bool:
 @inner
 def _set_share(track: Record, sampled_s: float) -> None:
     track.sampled_s += sampled_s * (track.prompted > 0)
-    usual = min(max(_PER_S_AMONG_ONE / max(track.company, 1.0), _LEAST_PER_S), _MOST_PER_S)
-    wanted = usual * sampled_s * (_NEW_BOOST if track.sampled_s < _NEW_S else 1.0)
+    company = max(track.company, 1.0)
+    usual = min(max(_PER_S_AMONG_ONE / company, _LEAST_PER_S), _MOST_PER_S)
+    used = min(MAX_RANGES / company, 1.0)  # of its copies, by the engine
+    per_s = usual * _NEW_BOOST if track.sampled_s < _NEW_S else max(usual * used, _LEAST_PER_S)
+    wanted = per_s * sampled_s
     change = math.sqrt((wanted + 1.0) / (track.prompted + 1.0))
     track.share = min(max(track.share * change, 0.002), 1.0)
 
