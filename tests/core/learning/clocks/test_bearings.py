@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.model.clocks import SECTORS
+from tests.core.learning.clocks.upheavals import errors_m, is_proven
 from tests.core.learning.clocks.world import World
 
 ALL = 2**SECTORS - 1
@@ -65,3 +66,15 @@ def test_a_clock_that_keeps_slipping_does_not_coast_for_long(slips, coasts):
     world.hearing = 0
     world.run(150)
     assert world.usable[0] == coasts and world.usable[1:].mean() > 0.9
+
+
+@pytest.mark.parametrize("seed", [5, 6])
+def test_sites_are_surveyed_though_half_of_the_receivers_hear_echoes(seed):
+    misplace_m = np.random.default_rng([seed, 1]).normal(0, 150, (30, 2))
+    world = World(seed, receivers=30, aircraft=150, side_m=500e3, misplace_m=misplace_m)
+    arcs = world.rng.integers(SECTORS, size=30)
+    for _ in range(120):
+        world.forged_s = 2e-6 * ((sectors(world) - arcs) % SECTORS < 4) * (np.arange(30) % 2)
+        world.run(1)
+    assert is_proven(world).mean() > 0.7 and np.median(errors_m(world)) < 40
+    assert np.median(world.clocks["bias_m"]) < 60

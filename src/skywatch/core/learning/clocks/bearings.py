@@ -12,10 +12,12 @@ from typing import Final
 
 import numpy as np
 
+from skywatch.base.geo import east_north_up
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.learning.clocks.consensus import ECHO_M2, Consensus, against_others
+from skywatch.core.learning.clocks.consensus import ECHO_M2, Consensus, against_others, sight
 from skywatch.core.learning.clocks.tracks import points
-from skywatch.core.model.clocks import SECTORS
+from skywatch.core.learning.clocks.window import point_of
+from skywatch.core.model.clocks import SECTORS, sector_of
 
 SECTOR = np.dtype([(name, "u2") for name in ("copies", "late", "early", "accuser", "accusers")])
 """The copies that could have shown an echo, those that did, and of how many aircraft."""
@@ -71,6 +73,18 @@ def note(sectors: Array, tracks: Array, message: Record, witnesses: Array, fit: 
             out_m = worst_m if index == worst else late_m * (late_m * late_m > least_m2)
             if abs(out_m) < _MOST_M:
                 _count(sectors[witness.receiver, witness.sector], message.aircraft & 0xFFFF, out_m)
+
+
+@inner
+def is_near_echo(track: Record, message: Record) -> bool:
+    """Whether it came from a sector that is known to echo, or one beside it, where echoes end."""
+    if not track.echoing:
+        return False
+    _, east, north, _ = sight(message, track, east_north_up(point_of(message)))
+    sector, near = sector_of(east, north), 0
+    for step in range(SECTORS - 1, SECTORS + 2):
+        near |= int(np.int64(track.echoing)) >> (sector + step) % SECTORS & 1
+    return near != 0
 
 
 @inner

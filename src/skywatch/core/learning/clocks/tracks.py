@@ -58,6 +58,7 @@ TRACK = np.dtype(
         ("proof", "u1"),  # of its site
         ("borne_out", "?"),  # a survey found nothing against its listing, nor its neighbours'
         ("disputed", "?"),  # a search has put its proven site elsewhere since the last survey
+        ("strained", "?"),  # a survey has found that no site suits all its copies
         ("inherited", "?"),  # its line is another calibrator's, and no copy has dated it yet
         ("seasoned", "?"),  # its line is older than the forest
         # Its health.

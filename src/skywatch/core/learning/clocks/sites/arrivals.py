@@ -6,6 +6,7 @@ import numpy as np
 
 from skywatch.base.geo import distance_m
 from skywatch.base.jit import Array, kernel
+from skywatch.core.learning.clocks.bearings import is_near_echo
 from skywatch.core.learning.clocks.history import recall
 from skywatch.core.learning.clocks.window import (
     Basis,
@@ -49,8 +50,9 @@ class Arrivals(NamedTuple):
 
 
 def heard_by(window: Window, tracks: Array, members: Array, now: float) -> Array:
-    """These receivers' copies of the span's believed claims.
+    """These receivers' copies of the span's believed claims, but for their echoes.
 
+    A wrong site feigns an echo, so those are left out only once no site has explained them.
     The clocks are asked too, since they have all of an aircraft's hearers and a party only some.
     """
     heard = np.empty(len(members) * _MOST_RECALLED, _HEARD)
@@ -87,11 +89,13 @@ def _collect(
 ) -> int:
     count = 0
     for member in range(len(members)):
-        for serial in serials[: recall(window, tracks[members[member]], now, SPAN_S, serials)]:
+        track = tracks[members[member]]
+        for serial in serials[: recall(window, track, now, SPAN_S, serials)]:
             message, copy, row = message_of(window, serial), copy_at(window, serial), heard[count]
             age_ms = int(1000.0 * max(now - message.time, 0.0))
             row.sending = np.int64(message.aircraft) << _AGE_BITS | age_ms
             row.reading_s, row.message, row.member = copy.reading_s, copy.message, member
             as_claimed = distance_m(point_of(message), claim_of(message)) < 1.0
-            count += message.basis == Basis.BELIEVED.value and as_claimed
+            believed = message.basis == Basis.BELIEVED.value and as_claimed
+            count += believed and not (track.strained and is_near_echo(track, message))
     return count

@@ -40,12 +40,17 @@ def is_sound(found: Fit) -> Array:
     )
 
 
+def is_strained(found: Fit) -> Array:
+    """Which members misfit alike in all of one aircraft's messages."""
+    return np.asarray(found.strain_m > _STRAINED_M)
+
+
 def is_spoofed(found: Fit, tracks: Array) -> bool:
     """Whether the aircraft share an offset, or some do, so that no sites can suit them all."""
     shared = not np.hypot(*found.offset_m) < _OFFSET_M
     placed = (tracks["proof"] == Proof.PROVEN) | (tracks["moves"] > MOVED)
     explained = placed & _is_troubled(tracks)
-    return shared or _are_many((found.strain_m > _STRAINED_M) & ~explained, found)
+    return shared or _are_many(is_strained(found) & ~explained, found)
 
 
 def moves_a_site(found: Fit, tracks: Array) -> bool:
@@ -107,7 +112,7 @@ def has_left(found: Fit, arrivals: Arrivals, tracks: Array, loose: Array) -> Arr
     steady = ~loose & (tracks["moves"] < MOVED)
     needed = np.where(tracks["disputed"] | (tracks["island"] == 0), 2, 3)
     restless = tracks["noise_m2"] > np.maximum(_QUIET_M, _RESTLESS * found.noise_m) ** 2
-    restless |= np.isfinite(found.noise_m) & (found.strain_m > _STRAINED_M)
+    restless |= np.isfinite(found.noise_m) & is_strained(found)
     at_peace = not (restless & ~loose & (tracks["proof"] == Proof.PROVEN)).any()
     gone = loose & is_sound(found) & has_moved(found, tracks) & at_peace
     gone &= is_outnumbered(found, arrivals, steady, needed[arrivals.member])

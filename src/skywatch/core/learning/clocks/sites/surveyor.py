@@ -62,6 +62,7 @@ class SiteSurveyor:
         old, hosting = tracks[rows], np.isin(rows, party.hosts)
         proven = old["proof"] == Proof.PROVEN
         found = self._fit(party, tracks, arrivals, proven)
+        tracks["strained"][rows] |= belief.is_strained(found)
         usual = hosting & (belief.is_sound(found) | ~proven)
         self._schedule.noise_m[rows[usual]] = found.noise_m[usual]
         doubtful = belief.is_spoofed(found, old) or belief.contradicts_proof(found, old)
