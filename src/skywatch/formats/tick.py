@@ -9,16 +9,21 @@ from typing import Final
 
 import msgspec
 import zstandard
+from msgspec.structs import replace
 
+from skywatch.base import edition
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.backlogs import Review, Taken
 from skywatch.core.engine.outcome import IncidentChange, Outcome
+from skywatch.formats.narrow_ids import NarrowIds
+from skywatch.formats.planes import Planes, from_planes, to_planes
 from skywatch.formats.routes import Routes
-from skywatch.migrations.outcomes import as_written, upgraded
+from skywatch.migrations.outcomes import in_edition_2, upgraded
 
 FORMAT: Final = "tick/3"
 _EARLIER_FORMATS: Final = ("tick/1", "tick/2")  # they lack fields of `Progress` and of the verdicts
-_DECISIONS_FORMAT: Final = "decisions/1"
+_DECISIONS_FORMAT: Final = "decisions/2"
+_PLAIN_DECISIONS_FORMAT: Final = "decisions/1"  # before edition 3: just the outcome and its routes
 
 
 class Consumed(msgspec.Struct, frozen=True, array_like=True):
@@ -114,22 +119,43 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
     decisions: memoryview
 
 
+class _Decisions(msgspec.Struct, frozen=True, array_like=True):
+    rest: Outcome  # with none of the next two, which are slow to compress as they are
+    verdicts: Planes
+    receptions: NarrowIds
+    routes: Routes
+
+
 def encode_tick(tick: SavedTick) -> bytes:
-    decided = as_written(tick.outcome), tick.routes
-    decisions = zstandard.compress(pack(_DECISIONS_FORMAT, decided), 1)
+    decisions = zstandard.compress(_pack_decisions(tick.outcome, tick.routes), 1)
     return pack(FORMAT, _Stored(tick.progress, memoryview(decisions)))
 
 
 def decode_tick(payload: bytes) -> SavedTick:
     stored = _stored(payload)
-    decisions = zstandard.decompress(stored.decisions)
-    outcome, routes = unpack(_DECISIONS_FORMAT, decisions, tuple[Outcome, Routes])
+    outcome, routes = _unpack_decisions(zstandard.decompress(stored.decisions))
     return SavedTick(stored.progress, upgraded(outcome), routes)
 
 
 def decode_progress(payload: bytes) -> Progress:
     """Much quicker than `decode_tick`."""
     return _stored(payload).progress
+
+
+def _pack_decisions(outcome: Outcome, routes: Routes) -> bytes:
+    if edition.in_force < 3:
+        return pack(_PLAIN_DECISIONS_FORMAT, (in_edition_2(outcome), routes))
+    verdicts, ids = outcome.verdicts, outcome.receptions
+    rest = replace(outcome, verdicts=ids[:0], receptions=ids[:0])
+    return pack(_DECISIONS_FORMAT, _Decisions(rest, to_planes(verdicts), NarrowIds.of(ids), routes))
+
+
+def _unpack_decisions(data: bytes) -> tuple[Outcome, Routes]:
+    if data.startswith(_PLAIN_DECISIONS_FORMAT.encode()):
+        return unpack(_PLAIN_DECISIONS_FORMAT, data, tuple[Outcome, Routes])
+    stored = unpack(_DECISIONS_FORMAT, data, _Decisions)
+    verdicts, ids = from_planes(stored.verdicts), stored.receptions.widened()
+    return replace(stored.rest, verdicts=verdicts, receptions=ids), stored.routes
 
 
 def _stored(payload: bytes) -> _Stored:

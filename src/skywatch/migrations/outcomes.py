@@ -6,7 +6,6 @@ import msgspec
 import numpy as np
 from numpy.lib.recfunctions import require_fields
 
-from skywatch.base import edition
 from skywatch.core.engine.outcome import FIXED, NO_FIX, VERDICT, Outcome
 
 _Layouts: TypeAlias = dict[str, np.dtype[np.void]]
@@ -24,11 +23,6 @@ _EDITION_2: Final[_Layouts] = {"no_fix": _up_to("regained", NO_FIX), "fixed": _u
 def upgraded(outcome: Outcome) -> Outcome:
     """The outcome in today's layout. Fields that its release lacked are zero."""
     return _in_layouts(outcome, _TODAY)
-
-
-def as_written(outcome: Outcome) -> Outcome:
-    """The outcome as it may be stored or sent, given the releases that may be running."""
-    return outcome if edition.in_force >= 3 else in_edition_2(outcome)
 
 
 def in_edition_2(outcome: Outcome) -> Outcome:

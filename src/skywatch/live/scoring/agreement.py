@@ -3,9 +3,10 @@
 import numpy as np
 
 from skywatch.base.jit import Array
-from skywatch.base.packing import pack
-from skywatch.core.engine.outcome import Outcome, with_verdicts
+from skywatch.base.packing import digest
+from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.snapshot import Keep
+from skywatch.live.delivery.cutting import receptions_of
 from skywatch.migrations.outcomes import in_edition_2
 
 
@@ -14,19 +15,19 @@ def everyone(addresses: Array) -> Array:
 
 
 def agree(committed: Outcome, rerun: Outcome, keep: Keep = everyone) -> bool:
-    """Compare the kept aircraft bit for bit. The order between aircraft means nothing."""
+    """Compare the kept aircraft by a digest. The order between aircraft means nothing."""
     return _contents(committed, keep) == _contents(rerun, keep)
 
 
 def _contents(outcome: Outcome, keep: Keep) -> bytes:
-    kept = with_verdicts(outcome, _rows(outcome.verdicts["head"] & 0xFFFFFF, keep))
+    kept = _rows(outcome.verdicts["head"] & 0xFFFFFF, keep)
     shared = in_edition_2(outcome)  # all that a tick holds, whichever edition was in force
     tables = outcome.lost, shared.no_fix, shared.fixed, outcome.tracks, outcome.degraded
     others = [table.take(_rows(table["aircraft"], keep)) for table in tables]
     addresses = np.array([int(change.aircraft, 16) for change in outcome.incidents], np.uint32)
     incidents = [outcome.incidents[row] for row in _rows(addresses, keep)]
-    arrays = kept.verdicts, kept.receptions, *others
-    return pack("compared", (outcome.model, incidents, arrays))  # which leaves out rows' padding
+    arrays = outcome.verdicts.take(kept), receptions_of(outcome, kept), *others
+    return digest((outcome.model, incidents, arrays))  # which leaves out rows' padding
 
 
 def _rows(addresses: Array, keep: Keep) -> Array:
