@@ -26,7 +26,7 @@ from skywatch.storage.log.server.elections import hurry_elections
 from skywatch.storage.log.server.leaping import leap_past_absentees
 from skywatch.storage.log.server.program import find_server
 
-_TRIM_EVERY_S, _TRIMS_PER_COLLECTION = 3.0, 20
+_TRIM_EVERY_S, _TRIMS_PER_COLLECTION = 15.0, 4
 _log = structlog.get_logger()
 
 
@@ -96,7 +96,10 @@ async def _end_the_start(node: Node, claim: asyncio.Task[None]) -> None:
 
 
 async def _give_memory_back() -> None:
-    """glibc keeps what is freed in mid-heap, so a node would stay the size of its worst moment."""
+    """glibc keeps what is freed in mid-heap, so a node would stay the size of its worst moment.
+
+    A busy node faults most of it in again at once, so this is not done often.
+    """
     trim = ctypes.CDLL(None).malloc_trim
     while True:
         for _ in range(_TRIMS_PER_COLLECTION):
