@@ -3,10 +3,15 @@ from itertools import product
 import numpy as np
 import pytest
 
+from skywatch.base.packing import digest, pack, unpack
 from skywatch.cluster.logs import Shard
+from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.judging.listening import SPAN
-from skywatch.core.engine.samples import SAMPLE, SAMPLED_COPY, Samples, no_training
+from skywatch.core.engine.samples import SAMPLE, SAMPLED_COPY, Samples, joined, no_training
+from skywatch.core.intake.records import TICK_S
+from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
+from skywatch.formats.samples import PackedTraining, bytes_in
 from skywatch.live.scoring import training as training_module
 from skywatch.live.scoring.training import (
     FOR_CALIBRATOR,
@@ -17,6 +22,8 @@ from skywatch.live.scoring.training import (
     unpack_spans,
 )
 from skywatch.storage.log import Inbox, Message
+from skywatch.testbed.simulator.simulation import START
+from tests.live.scoring.world import sky
 from tests.storage.log.fake import World
 
 NOW = 1.8e9
@@ -154,3 +161,20 @@ def test_packed_spans_vouch_for_no_more_than_the_real_ones_lately_did():
         (0, -1),
         (0, -1),
     ]
+
+
+def test_samples_come_back_whole_from_under_half_of_their_bytes():
+    trainings = []
+    simulation, (batches, _) = sky()
+    engine, model = Engine(), Model.blank(make_sites(*simulation.listed))
+    for tick, batch in enumerate(batches[:300], 1):
+        trainings.append(engine.tick(batch, model, START + tick * TICK_S, START + tick * TICK_S)[1])
+    training = joined(trainings)
+    assert len(training.prompt.copies) and len(training.copies)
+    data = pack("samples", PackedTraining.of(training))
+    copies = training.copies.take(np.argsort(training.copies["id"], kind="stable"))
+    copies["stamp"] = 0
+    assert digest(unpack("samples", data, PackedTraining).unpacked()) == digest(
+        training._replace(copies=copies)
+    )
+    assert 2 * len(data) < bytes_in(training)

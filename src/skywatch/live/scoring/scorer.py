@@ -21,7 +21,9 @@ from skywatch.cluster.right_of_way import LATE_S
 from skywatch.core.engine import compiling
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.samples import no_training
+from skywatch.core.intake.records import RECEPTION
 from skywatch.formats.planes import from_planes, to_planes
+from skywatch.formats.samples import PackedTraining
 from skywatch.history.models import changes
 from skywatch.live.delivery import answers
 from skywatch.live.delivery.publisher import Publisher
@@ -49,6 +51,7 @@ def warm_the_rest() -> None:
     compiling.warm_the_rest()
     answers.warm()
     from_planes(to_planes(np.zeros(1)))
+    PackedTraining.of(no_training()._replace(copies=np.zeros(1, RECEPTION))).unpacked()
     changes.between(np.zeros((1, 1), np.uint8), np.ones((1, 1), np.uint8))
 
 

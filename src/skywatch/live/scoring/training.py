@@ -23,6 +23,7 @@ from skywatch.core.engine.judging.listening import SPAN
 from skywatch.core.engine.samples import Training, joined, no_training
 from skywatch.core.learning.regions.division import Division, division_of
 from skywatch.core.model.sites import Sites
+from skywatch.formats.samples import PackedTraining, bytes_in
 from skywatch.migrations import training as earlier_training
 from skywatch.storage.log import Bus, Inbox
 from skywatch.storage.log.bus import MESSAGE_BYTES
@@ -37,7 +38,8 @@ clock sends the learner nothing: cells can wait, but verdicts need clocks of the
 HELD_BYTES: Final = 256 << 20
 """Of samples from shards that are ahead. Further ones are dropped."""
 
-_FORMAT: Final = "training/5"
+_FORMAT: Final = "training/6"
+_PLAIN_FORMAT: Final = "training/5"  # before edition 3
 _LONG_AGO_S: Final = 255  # longer than any tally is kept
 _STEP_S: Final = 0.25
 _CAUGHT_UP_S: Final = 0.15  # behind the clock
@@ -49,6 +51,14 @@ class _Note(msgspec.Struct, frozen=True, array_like=True):
     sites: int  # in the model that the scorer used
     training: Training
     spans: bytes  # empty unless it is this shard's turn
+
+
+class _PackedNote(msgspec.Struct, frozen=True, array_like=True):
+    now: float
+    shard: Shard
+    sites: int
+    training: PackedTraining
+    spans: bytes
 
 
 class _EarlierNote(msgspec.Struct, frozen=True, array_like=True):
@@ -132,7 +142,11 @@ def _parts(training: Training, lag_s: float) -> Iterator[tuple[str, Training]]:
 
 def _packed(note: _Note) -> Iterator[bytes]:
     """Until an upgrade is finished, the teacher may have either release."""
-    yield pack(_FORMAT, note)
+    if edition.in_force >= 3:
+        packed = PackedTraining.of(note.training)
+        yield pack(_FORMAT, _PackedNote(note.now, note.shard, note.sites, packed, note.spans))
+        return
+    yield pack(_PLAIN_FORMAT, note)
     if edition.in_force < 2:
         earlier = earlier_training.as_earlier(note.training)
         fields = note.now, note.shard, note.sites, earlier, note.spans, True
@@ -140,8 +154,11 @@ def _packed(note: _Note) -> Iterator[bytes]:
 
 
 def _unpacked(data: bytes) -> _Note | None:
+    if data.startswith(_PLAIN_FORMAT.encode()):
+        return unpack(_PLAIN_FORMAT, data, _Note)
     if not data.startswith(earlier_training.FORMAT.encode()):
-        return unpack(_FORMAT, data, _Note)
+        new = unpack(_FORMAT, data, _PackedNote)
+        return _Note(new.now, new.shard, new.sites, new.training.unpacked(), new.spans)
     if (old := unpack(earlier_training.FORMAT, data, _EarlierNote)).is_duplicate:
         return None
     training = earlier_training.from_earlier(old.training)
@@ -172,7 +189,7 @@ class Receiver:
         for data in first + [message.data for message in self._inbox.drain()]:
             with suppress(FormatError):  # from another release
                 if note := _unpacked(data):
-                    self._hold(note, len(data))
+                    self._hold(note, max(len(data), bytes_in(note.training)))
         due, before = [*self._due()], self.now
         self.now = max([before, *(note.now for note in due if not _is_empty(note.training))])
         oldest = max(before - STALE_S, self.now - BEHIND_S)
