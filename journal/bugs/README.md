@@ -40,7 +40,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [steps-in-queues-convict](steps-in-queues-convict.md): Counters that all step back in a queue can get an honest aircraft an incident
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
 - [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
-- [young-zeros-judge-twice](young-zeros-judge-twice.md): At `growth`, two slow feeds gave a message a second `seq`
 
 ## Limits
 
@@ -616,3 +615,4 @@ For each, a test stages two worlds that give the same bytes.
 - [wrong-height-nothing-to-fix](wrong-height-nothing-to-fix.md): A height that was kilometres out got "There is nothing to fix"
 - [wrong-heights-convict](wrong-heights-convict.md): In a high city, receivers listed at the wrong height opened incidents on honest aircraft
 - [wrong-site-on-a-chain](wrong-site-on-a-chain.md): On a chain of receivers, one site that is 3 km or more out can open an incident
+- [young-zeros-judge-twice](young-zeros-judge-twice.md): At `growth`, two slow feeds gave a message a second `seq`

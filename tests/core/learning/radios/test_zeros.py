@@ -223,3 +223,20 @@ def test_a_first_level_is_doubted_at_once_if_a_feed_with_no_counter_was_ahead_of
         radios = crowd.hears(1, 1.0 * counted, clocked=counted).radios
         assert np.all(radios["doubted_until"][radios["zero"] != 0] > 0)
     assert radios["zero"][counted].all()
+
+
+def test_small_groups_whose_levels_nearly_agree_leave_no_seam_once_they_are_one():
+    """Each pair's feeds are 0.04 s slower than the last's. At `growth` such steps added up."""
+    feeds = np.arange(24)
+    radios, true = unknown_radios(len(feeds)), T0 - 1000.0 - 7 * feeds
+    zeros = Zeros(radios)
+    for second in range(16):
+        for beat in range(6):
+            sent, rows = T0 + second + beat / 6, np.zeros(len(feeds), RECEPTION)
+            sky = (feeds + (second > 2 and beat % 2)) // 2  # later, neighbours share aircraft too
+            rows["head"], rows["body"] = 0x8D400000 + 8 * sky + beat % 3, round(100 * sent)
+            rows["receiver"], rows["server_time"] = feeds, sent + 0.03 + 0.04 * (feeds // 2)
+            rows["clock"], rows["flags"] = (sent - true) * COUNTS_PER_S, CLOCKED
+            zeros.note(rows)
+        zeros.end_round(radios, T0 + second + 1)
+    assert not radios["young"].any() and np.ptp(radios["zero"] - true) < 0.01

@@ -51,9 +51,7 @@ _ZERO: Final = np.dtype(
         ("stood_s", "f8"),  # how far behind its group has been since then
         ("slow_at", "f8"),  # when its feed last was
         ("offset", "f8"),  # its zero, less its `root`'s
-        ("pull_s", "f8"),  # the sum of what its couplings would correct
-        ("pulls", "i4"),
-        ("root", "i4"),
+        ("root", "i8"),
         ("size", "i8"),
         ("dated", "?"),  # in this round
     ],
@@ -121,10 +119,11 @@ def _join(pairs: Array, new: int, zeros: Array, radios: Array, joints: Array) ->
     """Group the counters, and mark the pairs that it took. The first `new` are of this round.
 
     Where they conflict, the new go first, and of those, the ones that agree with what is known.
-    A receiver that is set aside goes last, and links no others.
+    A receiver that is set aside goes last, and links no others. No offset comes from the zeros
+    themselves, since small errors would then add up along a chain and stay.
     """
     for row, zero in enumerate(zeros):
-        zero.root, zero.size, zero.offset, zero.pull_s, zero.pulls = row, 1, 0.0, 0.0, 0
+        zero.root, zero.size, zero.offset = row, 1, 0.0
     for turn in range(3):
         for place, pair in enumerate(pairs):
             known_s = zeros[pair.two].zero - zeros[pair.one].zero
@@ -135,24 +134,16 @@ def _join(pairs: Array, new: int, zeros: Array, radios: Array, joints: Array) ->
             else:
                 due = turn == (0 if known and place < new else 1)
             if due:
-                joints[place] = _unite(zeros, pair, known_s if known else pair.apart_s)
+                joints[place] = _unite(zeros, pair, pair.apart_s)
     for row, zero in enumerate(zeros):
         zero.root, zero.offset = _find(zeros, row)
-    for pair in pairs[:new]:
-        one, two = zeros[pair.one], zeros[pair.two]
-        error_s = pair.apart_s - (two.offset - one.offset)
-        if abs(error_s) < NEAR_S:
-            one.pull_s, one.pulls = one.pull_s - error_s, one.pulls + 1
-            two.pull_s, two.pulls = two.pull_s + error_s, two.pulls + 1
-    for zero in zeros:
-        zero.offset += 0.5 * zero.pull_s / max(zero.pulls, 1)
 
 
 @inner
 def _find(zeros: Array, row: int) -> tuple[int, float]:
     offset = 0.0
     while zeros[row].root != row:
-        row, offset = int(np.int64(zeros[row].root)), offset + zeros[row].offset
+        row, offset = zeros[row].root, offset + zeros[row].offset
     return row, offset
 
 
