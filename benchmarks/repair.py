@@ -65,6 +65,9 @@ class Spread(Servers):
         return ["nsenter", f"--net=/run/netns/{machine}"]
 
     def cut(self, place, verb):
+        """From the writers and keepers too, who all run outside it."""
+        for machine in (machine for machine in PLACES if PLACES[machine] == place):
+            run(f"ip rule {verb} pref 1 to {HOSTS[machine]} iif lo blackhole")
         for one, other in itertools.permutations(PLACES, 2):
             if (PLACES[one] == place) != (PLACES[other] == place):
                 run(f"ip rule {verb} pref 1 from {HOSTS[one]} to {HOSTS[other]} blackhole")

@@ -11,7 +11,9 @@ import pytest
 
 from skywatch.cluster.config import Layout, Machine, NodeSpec, Role
 from skywatch.cluster.health import SHARE_OF
+from skywatch.history.archive import node, planning
 from skywatch.history.archive.backlog import Backlog
+from skywatch.history.archive.building import Builder
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.placement import COPIES, holders
 from skywatch.history.archive.ration import DATACENTER_BYTES_PER_S, Ration
@@ -270,3 +272,27 @@ def test_with_a_third_of_the_archivers_down_a_new_segment_is_asked_only_of_those
         assert answers.count(b"") < 0.1 * len(answers)
 
     run(story, machines="abcdefghijkl")
+
+
+def test_among_many_archivers_no_segment_waits_long_for_one_that_has_died(run, monkeypatch):
+    build, began = Builder.build, {}
+
+    async def slowly(builder, before):
+        await asyncio.sleep(15)
+        await build(builder, before)
+        began.setdefault(before.number + 1, builder._node.now() - 15)
+
+    async def story(rig):
+        await asyncio.sleep(100)
+        for machine in sorted(rig.archivers)[1::3]:
+            rig.archivers[machine].kill()
+        await asyncio.sleep(100)
+        listed = (each for each in rig.segments() if each.time < rig.now() - 60)
+        waits_s = [began.get(each.number, rig.now()) - each.time for each in listed]
+        assert len(waits_s) > 20
+        assert max(waits_s) < 30 and median(waits_s) < 2
+
+    monkeypatch.setattr(Builder, "build", slowly)
+    monkeypatch.setattr(node, "SEGMENT_S", 4)
+    monkeypatch.setattr(planning, "_WORTH_A_SEGMENT", 1)
+    run(story, machines="abcdefghijklmnopqrstuvwx")

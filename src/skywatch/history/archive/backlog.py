@@ -124,7 +124,7 @@ class Backlog:
             async for message in inbox:
                 report = msgspec.msgpack.decode(message.data, type=Report)
                 if report.archiver != self._node.name:
-                    silent_s = _SILENT_REPORTS * self._period_s(report.archiver)
+                    silent_s = _SILENT_REPORTS * self._period_s(report)
                     self._heard[report.archiver] = _now() + silent_s, report
                     self._settle()
 
@@ -133,21 +133,23 @@ class Backlog:
             self._to_tell.clear()
             await self._node.store.bus.publish(_SUBJECT, msgspec.msgpack.encode(self.own))
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._period_s(self._node.name)):
+                async with asyncio.timeout(self._period_s(self.own)):
                     await self._to_tell.wait()
             self._settle()
 
-    def _period_s(self, archiver: str) -> float:
+    def _period_s(self, report: Report) -> float:
         """Between its reports, while it has no news. Every archiver hears them all.
 
-        So the more machines only compute, the more seldom each of theirs reports.
+        So the more machines only compute, the more seldom each of theirs reports. But
+        nobody else writes a segment until its writer's report has lapsed.
         """
         layout = self._node.newest_layout
         if layout is not self._layout:
             storing, archivers = layout.servers, layout.with_role(Role.ARCHIVER)
             self._layout = layout
             self._quiet = {each.name for each in archivers if each.machine not in storing}
-        return REPORT_S * (max(len(self._quiet) / COPIES, 1) if archiver in self._quiet else 1)
+        is_quiet = report.archiver in self._quiet and not report.writing
+        return REPORT_S * (max(len(self._quiet) / COPIES, 1) if is_quiet else 1)
 
     def _reports(self) -> list[Report]:
         now = _now()

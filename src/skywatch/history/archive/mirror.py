@@ -79,11 +79,11 @@ class Mirror:
         """One change at a time to a segment."""
         return self._locks.setdefault(segment.number, asyncio.Lock())
 
-    async def copy(self, segment: Segment) -> None:
+    async def copy(self, segment: Segment, pace: Ration) -> None:
         """A new segment. Raises Unavailable or OSError."""
         async with self.lock(segment):
             if not await asyncio.to_thread(self._folder.has_sound, segment):
-                await self.for_new.copy(segment, self._folder)
+                await self.for_new.copy(segment, self._folder, ration=pace)
             if segment.number <= self._surveyed and not self._belongs_here(segment.number):
                 self._surplus.add(segment.number)
 

@@ -26,6 +26,7 @@ from skywatch.history.archive.facts import Facts
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.mirror import Mirror
 from skywatch.history.archive.placement import COPIES
+from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.sources import Unavailable
 from skywatch.storage.log import Conflict, Trimmed
 
@@ -37,8 +38,10 @@ SLOW_S: Final = 120.0
 """If the oldest segment is still being written after this long, a second archiver writes it too."""
 LATE_S: Final = 300.0
 MOST_PENDING: Final = 64
+COPY_BYTES_PER_S: Final = 30e6
+"""Of a new segment, unless the archive is behind. A burst would queue ahead of live traffic."""
 
-_YIELD_S: Final = 0.5  # for each archiver ahead in line, whose report may be on its way
+_YIELD_S: Final = 1.0  # for each archiver ahead in line, whose report may be on its way
 _TRIM_REST_S: Final = 10.0
 _SECONDS = Summary("skywatch_archiving_seconds", "Time spent on new segments", ["step"])
 
@@ -55,6 +58,7 @@ class Archiver:
         self._backlog = Backlog(node, catalogue, self._folder, newest)
         self._mirror = Mirror(node, self._folder, catalogue, self._backlog)
         self._archived = Segment()  # the newest that has been on two machines
+        self._pace = Ration(lambda: not self._is_behind(), COPY_BYTES_PER_S)
         self._disk_error = ""
         self._uncopyable = 0  # a segment that another archiver says it holds, but cannot give
 
@@ -148,11 +152,13 @@ class Archiver:
             backlog.update(writing=0)
 
     def _next_to_write(self) -> Segment | None:
+        """Whichever of a segment's holders is free writes it, unless all hold everything."""
         backlog = self._backlog
+        first_places = COPIES if len(backlog.archivers()) > COPIES else 1
         unwritten = [
             segment
             for number, segment in backlog.pending.items()
-            if self._may_take(segment, first_places=1)
+            if self._may_take(segment, first_places)
             and (number == self._uncopyable or not backlog.holders(number))
         ]
         for segment in unwritten:
@@ -179,7 +185,7 @@ class Archiver:
                 if backlog.holders(number) and self._may_take(segment, first_places=COPIES):
                     try:
                         with self._storing(segment, "copying"):
-                            await self._mirror.copy(segment)
+                            await self._mirror.copy(segment, self._pace)
                     except Unavailable as error:
                         self._node.log.warning("cannot copy a new segment", error=str(error))
                         if self._is_slow(segment) and number == backlog.archived + 1:

@@ -11,13 +11,15 @@ DATACENTER_BYTES_PER_S: Final = 150e6
 
 
 class Ration:
-    def __init__(self, sharers: Callable[[], int]) -> None:
-        """`sharers` counts the data centre's archivers that are refilling. Zero sets no limit."""
-        self._sharers, self._free_at = sharers, 0.0
+    def __init__(
+        self, sharers: Callable[[], int], bytes_per_s: float = DATACENTER_BYTES_PER_S
+    ) -> None:
+        """`sharers` counts those who share that rate. Zero sets no limit."""
+        self._sharers, self._bytes_per_s, self._free_at = sharers, bytes_per_s, 0.0
 
     async def take(self, size: int) -> None:
         """Wait until that many bytes may be fetched."""
         now = asyncio.get_running_loop().time()
         begins = max(self._free_at, now)
-        self._free_at = begins + size * self._sharers() / DATACENTER_BYTES_PER_S
+        self._free_at = begins + size * self._sharers() / self._bytes_per_s
         await asyncio.sleep(begins - now)
