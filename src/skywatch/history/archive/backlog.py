@@ -38,6 +38,7 @@ class Backlog:
         self.pending: dict[int, Segment] = {}  # by number, rising
         self.own = Report(node.name, newest.archived)
         self._heard: dict[str, tuple[float, Report]] = {}  # each with the time that it lapses
+        self._unheard = _now() + _SILENT_REPORTS * REPORT_S, Report("")
         self._layout: Layout | None = None
         self._quiet: set[str] = set()  # in that layout, the archivers of machines that only compute
         self._changed, self._to_tell = asyncio.Event(), asyncio.Event()
@@ -56,11 +57,12 @@ class Backlog:
         return len({domains[each.machine] for each in self.archivers() if each.name in names})
 
     def is_silent(self, archiver: str) -> bool:
-        return archiver not in self._heard or self._heard[archiver][0] <= _now()
+        return self._heard.get(archiver, self._unheard)[0] <= _now()
 
     def doubt(self, archiver: str, number: int) -> int:
         """0 if it says that it holds this new segment, 2 if it is silent, and else 1."""
-        return 2 if self.is_silent(archiver) else int(number not in self._heard[archiver][1].held)
+        is_held = number in self._heard.get(archiver, self._unheard)[1].held
+        return 2 if self.is_silent(archiver) else int(not is_held)
 
     def refilling_here(self) -> int:
         """How many archivers of this data centre are. Zero unless there is another data centre."""

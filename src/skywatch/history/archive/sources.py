@@ -228,11 +228,11 @@ class Sources:
             yield partial(_read_folder, folder, name), False
         line = ranked(self._archivers(), segment.number, self._places())
 
-        def drawbacks(place: int) -> tuple[bool, int, int, int, float]:
+        def drawbacks(place: int) -> tuple[bool, int, bool, int, float]:
             """The rightful holders share the work. Those next in line stood in for them."""
             remote, doubt = self.remote(line[place]), self._doubt(line[place].name, segment.number)
             rank = max(place + 1, COPIES)
-            return remote.failed_lately, doubt, remote.doubt(name), rank, remote.load
+            return remote.failed_lately, doubt, remote.has_just_lacked(name), rank, remote.load
 
         remotes = [self.remote(line[place]) for place in sorted(range(len(line)), key=drawbacks)]
         ahead = sum(not remote.failed_lately for remote in remotes)

@@ -81,9 +81,8 @@ class Remote:
     def load(self) -> float:
         return self._files / self._window
 
-    def doubt(self, segment: str) -> int:
-        """0 if it has just given a file of this segment, 2 if it has just lacked one, else 1."""
-        return 1 if segment not in self._gave else 2 * (not self._gave[segment])
+    def has_just_lacked(self, segment: str) -> bool:
+        return not self._gave.get(segment, True)
 
     async def has(self, segment: Segment) -> bool:
         """By its manifest alone."""
