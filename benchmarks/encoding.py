@@ -34,12 +34,12 @@ def main() -> None:
             sent = [encode_answer(Answer("a", each), squeezed=True) for each in excerpts]
             cut = time.process_time()
             pages = [Page(query, decode_answer(each).excerpt) for each in sent]
-            share_out(pages, Registry(), {})
+            share_out(pages, Registry(), dict.fromkeys(query.operators, 1))
             for tick in (tick for page in pages for tick in page.ticks):
                 for operator, share in tick.shares.items():
                     done = 0
                     while done < len(share[0]):
-                        done += tick.piece(operator, 0, done, DATA_BYTES, 1)[1]
+                        done += tick.piece(operator, 0, done, DATA_BYTES)[1]
             runs.append((cut - began, time.process_time() - cut))
         writers_ms, gateway_ms = 1000 * np.median(runs, axis=0)
         print(f"{name:8}{worldwide:9}{writers_ms:33.1f} ms{gateway_ms:14.1f} ms")

@@ -67,7 +67,7 @@ def spelled(tick, operator, kind):
     """All of one kind that an operator is sent of a page's tick."""
     if kind not in tick.shares[operator]:
         return []
-    return json.loads(b"[%b]" % tick.piece(operator, kind, 0, sys.maxsize, 1)[0])
+    return json.loads(b"[%b]" % tick.piece(operator, kind, 0, sys.maxsize)[0])
 
 
 class Shard:

@@ -94,12 +94,12 @@ def test_an_item_that_is_too_long_for_any_piece_goes_alone(skip, kind, most_byte
     decided.verdicts["used"] = counts
     decided = replace(decided, receptions=np.arange(sum(counts)))
     points = [json.dumps({"receptions": [*range(count)]}).encode() for count in counts]
-    tick = Tick(Part(1, decided, make_tick(decided).routes), {"west"}, points)
+    tick = Tick(Part(1, decided, make_tick(decided).routes), {"west": 1}, points)
     every = spelled(tick, "west", kind)
     assert [len(each["receptions"]) for each in every] == [*counts]
     sent = every[:skip]
     while len(sent) < len(every):
-        piece, count = tick.piece("west", kind, len(sent), most_bytes, 1)
+        piece, count = tick.piece("west", kind, len(sent), most_bytes)
         sent += (some := json.loads(b"[%b]" % piece))
         assert len(piece) <= most_bytes or len(some) == 1
         assert count == len(some) > 0

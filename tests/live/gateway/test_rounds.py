@@ -239,10 +239,11 @@ async def test_clients_that_resume_together_share_work_that_is_done_in_turns(
 ):
     monkeypatch.setattr(publisher, "KEEP_TICKS", kept_ticks)
     monkeypatch.setattr(backlog, "_GATHER_S", 0.3)
-    encoded, turns, piece, poll = [], [], VerdictJson.piece, VerdictStream.poll
+    encoded, turns, piece, poll = [], [], VerdictJson.pieces, VerdictStream.poll
 
     def counting(*asked):
-        encoded.append((spelt := piece(*asked))[1])
+        spelt = piece(*asked)
+        encoded.extend(count for _, count in spelt)
         return spelt
 
     def turn(*asked):
@@ -251,7 +252,7 @@ async def test_clients_that_resume_together_share_work_that_is_done_in_turns(
         return events
 
     gateway, last = await fall_behind(rig, TICKS, TICK_VERDICTS)
-    monkeypatch.setattr(VerdictJson, "piece", counting)
+    monkeypatch.setattr(VerdictJson, "pieces", counting)
     monkeypatch.setattr(VerdictStream, "poll", turn)
     clients = (resume(gateway, last, each, TICKS * TICK_VERDICTS) for each in ["west", "east"] * 2)
     for seqs in await asyncio.gather(*clients):

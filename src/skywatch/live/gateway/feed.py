@@ -28,8 +28,8 @@ from skywatch.live.gateway.limits import limited
 from skywatch.live.gateway.pages import Page, share_out
 from skywatch.storage.log import Log
 
-LONGEST_ROUND_S: Final = 0.4
-"""Each round sends a status, which is due every second."""
+LONGEST_ROUND_S: Final = 0.47
+"""Each round sends a status, which is due twice a second. It outlasts the longest tick."""
 STALL_S: Final = 2.0
 KEEP_S: Final = 12.0
 SEND_S: Final = 3.0
@@ -47,7 +47,8 @@ class Ring:
 
     def __init__(self, last: int) -> None:
         self.pages: deque[Page] = deque()
-        self.last = last
+        self.last, self.added = last, 0
+        self.newest: Page | None = None
         self.now = self.issued = 0.0
         self.due = 0.0  # when to ask for the next, by the event loop's clock
         self.successors = 0
@@ -55,15 +56,17 @@ class Ring:
 
     def add(self, page: Page) -> None:
         self.pages.append(page)
+        self.newest, self.added = page, self.added + 1
         self.last, (self.now, self.issued) = page.last, (page.watermark.now, page.watermark.issued)
         self.successors = page.watermark.successors
         self.partial, self.overdue = page.watermark.partial, page.watermark.overdue
         while self.pages[0].watermark.issued < self.issued - KEEP_S:
             self.pages.popleft()
-        for each in self.pages:
-            if each.watermark.issued >= self.issued - SEND_S:
+        for each in reversed(self.pages):
+            if each.ticks is None:
                 break
-            each.ticks = None
+            if each.watermark.issued < self.issued - SEND_S:
+                each.ticks = None
 
     def after(self, operator: str, number: int) -> Page | None:
         """The page with what follows that entry, if it still holds the operator's rows.
@@ -71,7 +74,7 @@ class Ring:
         A client that is level or ahead gets the newest, for its time.
         """
         if number >= self.last:
-            return self.pages[-1] if self.pages else None
+            return self.newest
         for page in reversed(self.pages):
             if page.query.after <= number:
                 return page if page.ticks is not None and page.covers(operator, number) else None
@@ -106,6 +109,7 @@ class Feed:
         self.following: dict[Place, Follower] = {}  # the open verdict streams
         self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
         self._backlogs: dict[str, Backlog] = {}
+        self.catching_up = asyncio.Lock()  # so that live streams and new connections come first
         self._far = Ration(self._neighbours)
         self._firsts: dict[str, tuple[float, asyncio.Task[int]]] = {}  # by log; when, and which
         self.elsewhere = 0.0  # the furthest `judged_through` that another gateway has told of

@@ -68,7 +68,7 @@ class Rivals:
             await self._compare(peers)
 
     async def _compare(self, peers: Supervisors) -> None:
-        node, feed = self._node, self._feed
+        node, feed, asked = self._node, self._feed, list[NodeSpec]()
         while True:
             await asyncio.sleep(LOOK_S)
             if node.now() - feed.judged_through() <= DELAYED_S:
@@ -78,7 +78,8 @@ class Rivals:
             others = [
                 g for g in layout.with_role(Role.GATEWAY) if domains[g.machine] != node.domain
             ]
-            asked = random.sample(others, min(ASKED, len(others)))
+            if not self._answered or random.random() < 1 / PATIENCE_LOOKS:  # each costs a handshake
+                asked = random.sample(others, min(ASKED, len(others)))
             questions = (self._ask(peers, rival) for rival in asked)
             _, *answers = await asyncio.gather(asyncio.sleep(LOOK_S), *questions)
             self._answered = bool(answers) and all(answers)

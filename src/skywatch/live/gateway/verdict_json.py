@@ -2,6 +2,8 @@
 
 import math
 import sys
+from collections.abc import Sequence
+from typing import TypeAlias
 
 import msgspec
 import numpy as np
@@ -13,10 +15,13 @@ from skywatch.core.engine.judging.fingerprint.rivals import FINEST_KM
 from skywatch.core.engine.outcome import UNTOLD, Outcome, TimeBasis, Verdict, VerdictRow
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.intake.frames import frame_bytes
-from skywatch.live.gateway.spelling import put, put_decimal, put_hex, put_integer
+from skywatch.live.gateway.spelling import put, put_decimal, put_hex, put_integer, put_unsigned
 
 _ROW_BYTES, _ID_BYTES = 880, 21  # at most, besides `issued` and a model's name
 _SPACE = ord(" ")
+
+Piece: TypeAlias = tuple[bytes | memoryview, int]
+"""Some items of a JSON array, without its brackets, and how many they are."""
 
 
 class VerdictJson:
@@ -37,26 +42,31 @@ class VerdictJson:
             int(outcome.issued),
         )
 
-    def piece(self, rows: Array, most_bytes: int) -> tuple[memoryview, int]:
-        """Returns the first of these rows as an array without its brackets, and how many they are.
-
-        They are those that surely fit, and at least one if any is given.
-        """
-        room = min(most_bytes, len(rows) * self._longest)
-        out = np.empty(max(room, self._longest), np.uint8)
-        size, count = _write(out, room - self._row_bytes, rows, *self._tick)
-        return out.data[: max(size - 1, 0)], count
+    def pieces(self, shares: Sequence[Array], most_bytes: int) -> list[Piece]:
+        """Returns the start of each share of the rows: those that surely fit, and at least one."""
+        sizes = [len(rows) for rows in shares]
+        room = min(most_bytes, max(sizes) * self._longest)
+        total = min(len(sizes) * max(room, self._longest), sum(sizes) * self._longest)
+        out, ends = np.empty(total, np.uint8), np.empty((len(sizes), 2), np.int64)
+        ends[:, 1], rows = sizes, shares[0] if len(sizes) == 1 else np.concatenate(shares)
+        _write_shares(out, room - self._row_bytes, rows, ends, *self._tick)
+        text, start, pieces = out.data, 0, list[Piece]()
+        for end, count in ends.tolist():
+            pieces.append((text[start : max(end - 1, start)], count))
+            start = end
+        return pieces
 
     def array(self) -> bytes:
-        every, _ = self.piece(np.arange(self._count, dtype="u4"), sys.maxsize)
+        ((every, _),) = self.pieces([np.arange(self._count, dtype="u4")], sys.maxsize)
         return b"".join([b"[", every, b"]"])
 
 
 @kernel
-def _write(
+def _write_shares(
     out: Array,
     room: int,
     picked: Array,
+    shares: Array,
     rows: Array,
     used: Array,
     ends: Array,
@@ -64,31 +74,35 @@ def _write(
     issued: Array,
     model: Array,
     second: int,
-) -> tuple[int, int]:
-    """Returns the bytes and the rows written. Each object ends with a comma.
+) -> None:
+    """`shares` holds each one's number of rows, and gets where its text ends and how many fitted.
 
-    `room` leaves out what a row takes besides its ids.
+    `room` is for each, less what a row takes besides its ids. Each object ends with a comma.
     """
-    at = 0
-    for count, index in enumerate(picked):
-        _fetch_ahead(picked[count:], rows, used, ends, frames)
-        row, aircraft = rows[index], frames[index, 1:4]
-        if count and at + row.used * _ID_BYTES > room:
-            return at, count
-        at = _put_finding(out, _put_names(out, at, row, aircraft, second), row)
-        at = put_hex(out, put(out, at, b',"frame":"'), frames[index])
-        at = _put_time(out, at, row)
-        at = put(out, put(out, at, b',"issued":'), issued)
-        at = put_decimal(out, put(out, at, b',"lat":'), row.lat, 6)
-        at = put_decimal(out, put(out, at, b',"lon":'), row.lon, 6)
-        at = put(out, put(out, at, b',"model":'), model)
-        at = _put_receptions(out, at, used[ends[index] - row.used : ends[index]])
-        at = _put_incident(out, at, row, aircraft)
-        at = _put_callsign(out, put(out, at, b',"callsign":'), row.callsign)
-        altitude_ft = cpr.altitude_m(np.int64(row.body).item()) / cpr.FOOT_M
-        at = put_decimal(out, put(out, at, b',"altitude_ft":'), altitude_ft, 0)
-        at = put(out, at, b',"outvoted":true},' if row.outvoted else b',"outvoted":false},')
-    return at, len(picked)
+    at = first = 0
+    for share in shares:
+        limit, count = at + room, 0
+        for index in picked[first : first + share[1]]:
+            row, aircraft = rows[index], frames[index, 1:4]
+            if count and at + row.used * _ID_BYTES > limit:
+                break
+            _fetch_ahead(picked[first + count :], rows, used, ends, frames)
+            at = _put_finding(out, _put_names(out, at, row, aircraft, second), row)
+            at = put_hex(out, put(out, at, b',"frame":"'), frames[index])
+            at = _put_time(out, at, row)
+            at = put(out, put(out, at, b',"issued":'), issued)
+            at = put_decimal(out, put(out, at, b',"lat":'), row.lat, 6)
+            at = put_decimal(out, put(out, at, b',"lon":'), row.lon, 6)
+            at = put(out, put(out, at, b',"model":'), model)
+            at = _put_receptions(out, at, used[ends[index] - row.used : ends[index]])
+            at = _put_incident(out, at, row, aircraft)
+            at = _put_callsign(out, put(out, at, b',"callsign":'), row.callsign)
+            altitude_ft = cpr.altitude_m(np.int64(row.body).item()) / cpr.FOOT_M
+            at = put_decimal(out, put(out, at, b',"altitude_ft":'), altitude_ft, 0)
+            at = put(out, at, b',"outvoted":true},' if row.outvoted else b',"outvoted":false},')
+            count += 1
+        first += share[1]
+        share[0], share[1] = at, count
 
 
 @inner
@@ -149,7 +163,7 @@ def _put_time(out: Array, at: int, row: VerdictRow) -> int:
 def _put_receptions(out: Array, at: int, ids: Array) -> int:
     at = put(out, at, b',"receptions":[')
     for each in ids:
-        at = put(out, put_integer(out, at, each), b",")
+        at = put(out, put_unsigned(out, at, np.uint64(each)), b",")
     return put(out, at - min(len(ids), 1), b"]")
 
 

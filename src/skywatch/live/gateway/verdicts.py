@@ -11,7 +11,7 @@ from skywatch.base import edition
 from skywatch.live.delivery.excerpts import DELAYED_S, Watermark
 from skywatch.live.gateway.events import DATA_BYTES, KINDS, Begun, Place, event, event_head
 from skywatch.live.gateway.feed import Feed, Follower
-from skywatch.live.gateway.pages import Page, Tick
+from skywatch.live.gateway.pages import Page
 
 _STATUS_S = 0.05  # the least time between statuses, while a backlog is sent
 _STATUS_BYTES = 32 << 10
@@ -19,7 +19,7 @@ _POLL_BYTES = 256 << 10
 """A poll ends with the event that takes it past this, so that its bytes stay in the cache.
 
 That also bounds the work of one stream's turn, so that all give signs of life after a stall."""
-_UNBEGUN = Begun()
+_UNBEGUN, *_ENDED = map(Begun, range(len(KINDS) + 1))
 
 
 class _Cursor:
@@ -30,6 +30,7 @@ class _Cursor:
         self.wanted: asyncio.Future[Page] | None = None  # from the backlog
         self.watermark = watermark  # of what has been sent
         self.successors = 0
+        self.level_at = -1  # the ring's `added`, when it last had no more to give
 
 
 class VerdictStream:
@@ -41,13 +42,14 @@ class VerdictStream:
         self._opened = feed.now()
         self._status_due, self._delayed = -math.inf, False
         self._since_status = 0  # bytes
-        self._behind_s = 0.0
+        self._behind_s = self._arrives = 0.0
         self._shard = 0  # to send from next
         self._room = 0  # bytes, in this poll
         self._events: list[bytes | memoryview] = []  # this poll's, in parts
         self._draft: list[bytes | memoryview] = []  # the data of the event that is being filled
         self._draft_kind = self._draft_bytes = 0
         self._news = asyncio.Event()
+        self._is_catching_up = False  # this poll sent from the backlog
         feed.following[place] = Follower(operator, self._news)
 
     def close(self) -> None:
@@ -62,7 +64,8 @@ class VerdictStream:
         They will wait `behind_s` on their way. Raises `Trimmed` if the log no longer holds what
         comes next.
         """
-        self._behind_s, self._room = behind_s, _POLL_BYTES
+        self._behind_s, self._room, self._is_catching_up = behind_s, _POLL_BYTES, False
+        self._arrives = self._feed.now() + behind_s
         self._news.clear()
         if self.place.since and self._least().issued >= self.place.since:
             self.place.since = 0.0
@@ -81,25 +84,31 @@ class VerdictStream:
         return self._status(in_doubt=True)
 
     async def pause(self) -> None:
-        """Until the next poll."""
+        """Until the next poll. Only one stream catches up in a turn of the event loop."""
         await (asyncio.sleep(0) if self._room <= 0 else self._news.wait())
+        if self._is_catching_up:
+            async with self._feed.catching_up:
+                await asyncio.sleep(0)
 
     def _send_pages(self) -> None:
         """The shards take turns, a page each, until none has any more or there is no room."""
-        cursors, numbers, level = self._cursors, self.place.position.numbers, 0
+        cursors, position, level = self._cursors, self.place.position, 0
+        rings = self._feed.rings if position.generation == self._feed.generation else None
         while level < len(cursors):
-            cursor = cursors[shard := self._shard]
-            page = self._next_page(shard, cursor)
-            if page and page.last > numbers[shard]:
-                assert page.ticks is not None
-                for tick in page.ticks:
-                    if tick.number > numbers[shard] and not self._send_tick(shard, tick, page):
+            shard, level = self._shard, level + 1
+            cursor, ring = cursors[shard], rings and rings[shard]
+            is_level = ring and cursor.level_at == ring.added
+            if not is_level and (page := self._next_page(shard, cursor)):
+                if page.last > position.numbers[shard]:
+                    if not self._send_page(shard, page):
                         return
-                self.place.advance(shard, page.last)
-                level = -1
-            if page:
+                    level *= bool(ring and page is ring.newest)
                 cursor.watermark, cursor.successors = page.watermark, page.watermark.successors
-            cursor.page, self._shard, level = None, (shard + 1) % len(cursors), level + 1
+                cursor.page, cursor.level_at = (
+                    None,
+                    ring.added if ring and page is ring.newest else -1,
+                )
+            self._shard = (shard + 1) % len(cursors)
 
     def _next_page(self, shard: int, cursor: _Cursor) -> Page | None:
         """While one from the backlog is sent, the next is being read."""
@@ -127,28 +136,37 @@ class VerdictStream:
         cursor.wanted.add_done_callback(lambda _: self._news.set())
         return None
 
-    def _send_tick(self, shard: int, tick: Tick, page: Page) -> bool:
+    def _send_page(self, shard: int, page: Page) -> bool:
         """Returns whether all of it fitted. The place counts what is in the draft, and no more."""
+        assert page.ticks is not None
         place, operator = self.place, self._operator
-        if tick.issued < self._since or not (share := tick.shares.get(operator)):
-            return True
-        place.advance(shard, tick.number - 1)
-        begun, readers = place.begun.get(shard, _UNBEGUN), page.readers.get(operator, 1)
+        self._is_catching_up |= page is self._cursors[shard].page
         # A gateway of an earlier edition refuses an id from inside one kind of a tick.
         most_bytes = DATA_BYTES if edition.in_force >= 3 else sys.maxsize
-        for kind, items in share.items():
-            if kind < begun.kinds:
+        for tick in page.ticks:
+            share = tick.shares.get(operator)
+            if (
+                not share
+                or tick.number <= place.position.numbers[shard]
+                or tick.issued < self._since
+            ):
                 continue
-            sent = begun.items if kind == begun.kinds else 0
-            while sent < len(items):
-                if self._room <= 0:
-                    return False
-                piece, count = tick.piece(operator, kind, sent, most_bytes, readers)
-                self._add(kind, piece)
-                sent += count
-                place.begun[shard] = Begun(kind, sent) if sent < len(items) else Begun(kind + 1)
-        place.advance(shard, tick.number)
-        self._feed.sent_after_s.append(self._feed.now() + self._behind_s - tick.issued)
+            place.advance(shard, tick.number - 1)
+            begun = place.begun.get(shard, _UNBEGUN)
+            for kind, items in share.items():
+                if kind < begun.kinds:
+                    continue
+                sent = begun.items if kind == begun.kinds else 0
+                while sent < len(items):
+                    if self._room <= 0:
+                        return False
+                    piece, count = tick.piece(operator, kind, sent, most_bytes)
+                    self._add(kind, piece)
+                    sent += count
+                    place.begun[shard] = Begun(kind, sent) if sent < len(items) else _ENDED[kind]
+            place.advance(shard, tick.number)
+            self._feed.sent_after_s.append(self._arrives - tick.issued)
+        place.advance(shard, page.last)
         return True
 
     def _add(self, kind: int, piece: bytes | memoryview) -> None:
