@@ -40,16 +40,12 @@ class ShardReader:
         self._only_in_log = 0  # entries up to this one exist, and no writer has offered them
         self._paused: dict[int, _Paused] = {}  # by the last entry that each gave
 
-    def is_only_in_log(self, after: int) -> bool:
-        """Whether what follows that entry can only be had with every operator's rows."""
-        return after < self._only_in_log
-
     async def read(self, query: Query, far: Ration | None = None) -> Excerpt:
         """What there is now, up to a limit. Raises `Trimmed` if the next entry is gone.
 
         `far` paces what is read of the log's replicas in other data centres.
         """
-        while not self.is_only_in_log(query.after):
+        while query.after >= self._only_in_log:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_ANSWER_S):
                     probe_s = _PROBE_S + self._store.bus.round_trip_s

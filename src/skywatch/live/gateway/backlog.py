@@ -1,16 +1,15 @@
 """Older ticks of one shard, for the clients that the live feed has left behind.
 
 Clients tend to fall behind together, and a log can only be read whole. So they go as a convoy:
-one read serves all that are near each other, the rearmost go first, and the next read of the log
-waits for those that are still sending the last. Those whose share of one tick fills a read go apart
-from the rest, which would otherwise keep to their pace.
+one read serves all that are near each other, the rearmost go first, and the next read waits for
+those that are still sending the last. Those whose share of one tick fills a read go apart from the
+rest, which would otherwise keep to their pace.
 """
 
 import asyncio
 import math
 from collections import Counter
 from typing import Final, NamedTuple
-from weakref import WeakKeyDictionary
 
 from skywatch.base.errors import FormatError
 from skywatch.cluster.registry import Registry
@@ -50,25 +49,25 @@ class Backlog:
         """The gateway was away until this entry. If its whole data centre was, the replica there is
         behind too, and all its gateways would read across the links at once. So that is paced."""
         self._waiting: dict[asyncio.Future[Page], _Want] = {}  # longest first
-        self._expected = WeakKeyDictionary[object, _Want]()  # by client
+        self._expected: dict[object, _Want] = {}  # by client
         self._large: set[str] = set()  # operators
         self._serving: asyncio.Task[None] | None = None
 
     def page(self, operator: str, after: int, client: object = None) -> asyncio.Future[Page]:
         """A page of what follows that entry, or `Trimmed`. Cancel it to leave the queue.
 
-        `client` is anything that stands for the one who asks, for as long as that may ask again.
+        A `client`, which is anything hashable, is expected to ask again until it is excused.
         """
-        loop, last = (
-            asyncio.get_running_loop(),
-            self._expected.pop(client, None) if client else None,
-        )
+        loop, last = asyncio.get_running_loop(), self._expected.pop(client, None)
         wanted: asyncio.Future[Page] = loop.create_future()
         self._waiting[wanted] = _Want(operator, after, client, not last or loop.time() <= last.due)
         wanted.add_done_callback(self._leave)
         if self._serving is None or self._serving.done():
             self._serving = asyncio.create_task(self._serve())
         return wanted
+
+    def excuse(self, client: object) -> None:
+        self._expected.pop(client, None)
 
     async def parts(self, operator: str, after: int, last: int) -> list[Part]:
         """The operator's rows up to that entry or further, less any that are trimmed."""
@@ -115,8 +114,8 @@ class Backlog:
         due = asyncio.get_running_loop().time() + made_in_s / LEAST_PACE
         for wanted, want in served.items():
             wanted.set_result(page)
-            if want.client and self.reader.is_only_in_log(page.last):
-                self._expected[want.client] = want._replace(after=page.last, client=None, due=due)
+            if want.client:
+                self._expected[want.client] = want._replace(after=page.last, due=due)
 
     def _note_sizes(self, page: Page) -> None:
         for part in page.excerpt.parts[-1:]:

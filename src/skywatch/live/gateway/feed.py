@@ -18,7 +18,7 @@ from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.steps import Position
 from skywatch.history.archive.ration import Ration
-from skywatch.live.delivery.excerpts import DELAYED_S, UNKNOWN, Part, Query, Watermark
+from skywatch.live.delivery.excerpts import DELAYED_S, UNKNOWN, Excerpt, Part, Query, Watermark
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.stages import DELIVERY
 from skywatch.live.gateway.absentees import Absentees
@@ -54,7 +54,8 @@ class Ring:
         self.successors = 0
         self.partial = self.overdue = False
 
-    def add(self, page: Page) -> None:
+    def add(self, page: Page, *, is_watched: bool) -> None:
+        """Unless some operator is watched, old pages keep only their watermarks."""
         self.pages.append(page)
         self.newest, self.added = page, self.added + 1
         self.last, (self.now, self.issued) = page.last, (page.watermark.now, page.watermark.issued)
@@ -67,6 +68,8 @@ class Ring:
                 break
             if each.watermark.issued < self.issued - SEND_S:
                 each.ticks = None
+                if not is_watched:
+                    each.query, each.excerpt = Query(each.query.after), Excerpt(each.last)
 
     def after(self, operator: str, number: int) -> Page | None:
         """The page with what follows that entry, if it still holds the operator's rows.
@@ -266,7 +269,7 @@ class Feed:
         readers = Counter(operator for operator, _ in self.following.values())
         share_out([*pages.values()], self._node.registry, readers)
         for ring, page in pages.items():
-            ring.add(page)
+            ring.add(page, is_watched=bool(self._watched))
         issued = (part.outcome.issued for page in pages.values() for part in page.excerpt.parts)
         DELIVERY.observe("gateway", [self.now() - each for each in issued])
         DELIVERY.observe("client", self.sent_after_s)

@@ -54,7 +54,9 @@ class VerdictStream:
 
     def close(self) -> None:
         del self._feed.following[self.place]
-        for cursor in self._cursors:
+        for shard, cursor in enumerate(self._cursors):
+            if cursor.wanted:
+                self._feed.backlog(self.place.position.generation, shard).excuse(cursor)
             if cursor.wanted and not cursor.wanted.cancel():
                 cursor.wanted.exception()
 
@@ -121,6 +123,8 @@ class VerdictStream:
         cursor.page = page = wanted.result()
         if not page.watermark.successors:
             self._from_feed(shard, cursor, max(page.last, number))
+        if not cursor.wanted:
+            self._feed.backlog(self.place.position.generation, shard).excuse(cursor)
         return page
 
     def _from_feed(self, shard: int, cursor: _Cursor, number: int) -> Page | None:
