@@ -171,3 +171,9 @@ We did not record whether that was growing. The longest wait of all was 179 s.
 
 **Eight second verdicts are wrong.** All 2,270 were late verdicts of `insufficient_coverage`, with no `seq`. Copies over ten minutes late may get one. But six were of messages sent 7 to 23 s after the repair, and came 290 to 403 s late.
 Two were of messages sent 392 s into the cut, and came 512 s late. The second visit had two like the six. The cause is not traced, and no test shows it: we kept the verdicts, but not their receptions.
+
+## The question for a fourth visit
+
+Since the third, only six machines store, and learning is split by region. Neither has met the whole.
+Where does the time go now, by phase, role and stage, and how far is each from the hardware's limit? Do six disks and their links carry every reception through a cut?
+One machine holds only 0.4 of the load, and has no distance. Skywatch last took up to 64 cores and the load takes about 40, so with a third cut off, the same 24 machines of eight cores are the fewest that do not starve it.
