@@ -7,11 +7,13 @@ import click
 import msgspec
 
 from skywatch.cli._paths import FOLDER
+from skywatch.cluster.config import load_config
 from skywatch.testbed.bench import load, local
 from skywatch.testbed.bench.faults import USUAL_S, Fault, Harm
 from skywatch.testbed.bench.plan import Plan
 from skywatch.testbed.bench.report import Failure, figures
 from skywatch.testbed.bench.spreads import Figures
+from skywatch.testbed.bench.watcher import run_watcher
 from skywatch.testbed.simulator.live import Route
 from skywatch.testbed.simulator.saving import write_world
 from skywatch.testbed.simulator.scenario import SCENARIOS, Scenario, changed, scaled
@@ -57,7 +59,7 @@ _ATTACKED_A_MINUTE = 0.01  # of the aircraft, so that a short run times enough a
 @click.option("--start", type=float, help="The Unix time at which the load begins.")
 @click.option(
     "--only",
-    type=click.Choice(["load", "meter", "report"]),
+    type=click.Choice(["load", "meter", "status", "report"]),
     help="One step of a run that is spread over machines. Give every step the same --start.",
 )
 @click.option(
@@ -103,14 +105,16 @@ def command(
     if not 0 <= part[0] < part[1]:
         raise click.BadParameter("I must be from 0 to N - 1", param_hint="--part")
     with contextlib.ExitStack() as stack:
-        if only != "report":
+        if only not in ("status", "report"):
             load.warm()
         if folder is None and only is None:
             write_world(out, Simulation(chosen))
             folder = stack.enter_context(local.new_cluster(out, *options)).folder
         lead_s = local.LEAD_S + chosen.receivers / local.RECEIVERS_A_SECOND
         plan = Plan(chosen, out, start or math.ceil(time.time() + lead_s), route, fault, near)
-        if folder and only != "report":
+        if folder and only == "status":
+            run_watcher(plan, load_config(folder))
+        elif folder and only != "report":
             click.echo(f"The load starts at {plan.start:.0f}.", err=True)
             local.run_parts(plan, folder, None if only == "meter" else part, meter=only != "load")
     if only in (None, "report"):

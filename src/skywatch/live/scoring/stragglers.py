@@ -1,4 +1,4 @@
-"""Traces each slow verdict back to its first copy, to tell where it spent its time."""
+"""Traces each slow verdict, and a sample of all, to its first copy, to tell where its time went."""
 
 import asyncio
 import math
@@ -12,7 +12,7 @@ import structlog
 from skywatch.base.jit import Array
 from skywatch.core.engine.outcome import Outcome, id_of
 from skywatch.core.engine.sequencing.ordering import JUDGED_BY_S
-from skywatch.live.delivery.stages import SLOW_VERDICTS
+from skywatch.live.delivery.stages import SLOW_VERDICTS, Ways
 from skywatch.live.scoring.pacer import Slice, TickInput
 
 SLOW_S: Final = 3.0
@@ -20,6 +20,9 @@ SLOW_S: Final = 3.0
 STAGES: Final = ("feed", "backlog", "log", "queue", "order", "engine", "commit")
 
 _LOG_EVERY_S: Final = 10.0
+_SAMPLED_TICKS: Final = 7  # one in so many, and then one in so many of its verdicts
+_SAMPLED_VERDICTS: Final = 31
+_SAMPLE: Final = Ways("skywatch_sampled_verdict", STAGES)
 _log = structlog.get_logger()
 
 
@@ -42,6 +45,7 @@ class Stragglers:
         self._clock = clock
         self._taken: deque[_Taken] = deque()  # entries whose messages the engine may still hold
         self._logged_at = -math.inf
+        self._ticks = 0
 
     def trace(self, due: TickInput, outcome: Outcome, judged_s: float) -> None:
         """Call this as each tick is committed. `judged_s` is the uptime at which it was ready."""
@@ -50,19 +54,27 @@ class Stragglers:
         heard = (each for each in due.slices if len(each.batch.receptions))
         self._taken += (_Taken(e.batch.receptions["id"][0], e, due.now, times.began) for e in heard)
         verdicts = outcome.verdicts
-        slow = (verdicts["time"] < times.committed - SLOW_S) & (verdicts["revision"] == 0)
-        if len(rows := np.flatnonzero(slow & (verdicts["used"] > 0))):
-            self._note(outcome, rows, times)
+        firsts = (verdicts["revision"] == 0) & (verdicts["used"] > 0)
+        if len(rows := np.flatnonzero(firsts & (verdicts["time"] < times.committed - SLOW_S))):
+            self._note_slow(outcome, rows, times)
+        self._ticks += 1
+        if self._ticks % _SAMPLED_TICKS == 0:
+            rows = np.flatnonzero(firsts)[self._ticks % _SAMPLED_VERDICTS :: _SAMPLED_VERDICTS]
+            _SAMPLE.observe(self._spent_s(outcome, rows, times)[1])
         while self._taken and self._taken[0].now < due.now - JUDGED_BY_S:
             self._taken.popleft()
 
-    def _note(self, outcome: Outcome, rows: Array, times: _Times) -> None:
+    def _spent_s(self, outcome: Outcome, rows: Array, times: _Times) -> tuple[Array, Array]:
+        """Which of them this writer took in, and a row of those ones' seconds for each stage."""
         used, sent = outcome.verdicts["used"].astype(np.int64), outcome.verdicts["time"][rows]
         way = self._way_of(outcome.receptions[(used.cumsum() - used)[rows]], times.booted)
         ends = np.broadcast_to([[times.began], [times.judged], [times.committed]], (3, len(rows)))
         known = ~np.isnan(way[0])
-        SLOW_VERDICTS.observe("takeover", times.committed - sent[~known])
-        spent_s = np.diff(np.vstack([sent, way, ends])[:, known], axis=0)
+        return known, np.diff(np.vstack([sent, way, ends])[:, known], axis=0)
+
+    def _note_slow(self, outcome: Outcome, rows: Array, times: _Times) -> None:
+        known, spent_s = self._spent_s(outcome, rows, times)
+        SLOW_VERDICTS.observe("takeover", times.committed - outcome.verdicts["time"][rows[~known]])
         for stage, seconds in zip(STAGES, spent_s, strict=True):
             SLOW_VERDICTS.observe(stage, seconds)
         ours_s = spent_s[1:].sum(axis=0)  # in any large crowd, some feed is always slow

@@ -60,6 +60,14 @@ _STATUSES = pa.schema(
         **dict.fromkeys(("delayed", "partial"), pa.bool_()),
     }
 )
+_RESUMES = pa.schema(
+    {
+        "operator": pa.int64(),
+        **dict.fromkeys(("is_alerts", "is_timed"), pa.bool_()),
+        "part": pa.string(),
+        "current": pa.float64(),
+    }
+)
 
 
 class _Notes:
@@ -133,11 +141,20 @@ class _Listener:
         self._stream, self._connect, self._notes = stream, connect, notes
         self._event_id: str | None = None
         self._seq: int | None = None
-        self.current = math.inf  # when it was first live, since it last connected
+        self._changes: list[tuple[float, bool]] = []  # when it became live, or ceased to be
+
+    def current_after(self, then: float) -> float:
+        """The first moment from then on at which it was live."""
+        ends = [at for at, _ in self._changes[1:]] + [math.inf]
+        spells = zip(self._changes, ends, strict=False)
+        live = (max(began, then) for (began, is_live), end in spells if is_live and end > then)
+        return next(live, math.inf)
+
+    def note_trouble(self, trouble: str | None) -> None:
+        self._changes.append((time.time(), trouble is None))
 
     async def listen(self) -> None:
-        self.current = math.inf
-        stream, client = self._stream, self._connect(on_trouble=self._note_trouble)
+        stream, client = self._stream, self._connect(on_trouble=self.note_trouble)
         if stream.is_alerts:
             async with contextlib.aclosing(client.alerts(after=self._seq)) as alerts:
                 async for alert in alerts:
@@ -150,10 +167,6 @@ class _Listener:
                     self._event_id = event.id
                     if stream.is_timed:
                         self._notes.hear_verdicts(stream.operator, event)
-
-    def _note_trouble(self, trouble: str | None) -> None:
-        if trouble is None:
-            self.current = min(self.current, time.time())
 
 
 async def run_clients(
@@ -179,12 +192,19 @@ async def run_clients(
 
         if plan.fault and plan.fault.harm is Harm.RECONNECT:
             await listen_until(lambda: plan.harmed[0])
+            for listener in listeners:
+                listener.note_trouble("away")
             await asyncio.sleep(plan.harmed[1] - time.time())
         await listen_until(lambda: notes.done_at(plan.end))
         notes.flush(write)
     plan.write("alerts", name, pa.Table.from_pylist(notes.alerts, _ALERTS))
     plan.write("statuses", name, pa.Table.from_pylist(notes.statuses, _STATUSES))
-    plan.write("resumes", name, pa.table({"current": np.array([e.current for e in listeners])}))
+    if plan.fault:
+        resumes = [
+            stream._asdict() | {"current": listener.current_after(plan.harmed[1]), "part": name}
+            for stream, listener in zip(streams, listeners, strict=True)
+        ]
+        plan.write("resumes", name, pa.Table.from_pylist(resumes, _RESUMES))
 
 
 async def _tokens(config: Config, operators: set[int]) -> dict[int, str]:

@@ -3,7 +3,8 @@
 import numpy as np
 
 from skywatch.base.jit import Array
-from skywatch.testbed.bench.meter import EVERY_S, PERIOD_S, SENT, WRITTEN
+from skywatch.testbed.bench.counts import SENT, WRITTEN
+from skywatch.testbed.bench.meter import EVERY_S, PERIOD_S
 from skywatch.testbed.bench.plan import Plan
 from skywatch.testbed.bench.spreads import Figures
 from skywatch.testbed.bench.waits import Columns
@@ -76,14 +77,19 @@ def _links(plan: Plan) -> dict[str, dict[float, float]]:
 
 def traffic(plan: Plan, receptions_per_s: float) -> Figures:
     """Each of the meter's counts of bytes, over all machines, for each reception."""
-    counted = plan.read("bytes")
+    counts = plan.read("counts")
+    measured = counts["time"] > plan.measured_from
+    receptions = max(receptions_per_s * (plan.end - plan.measured_from), 1)
+    machines = np.unique(counts["machine"], return_inverse=True)[1]
     figures = {}
-    for name in np.unique(counted["name"]):
-        rates = counted["per_s"][counted["name"] == name]
-        if (each := rates.sum() / max(receptions_per_s, 1)) >= 0.05:
-            figures[name] = round(float(each), 1)
+    for name in np.unique(counts["name"]):
+        if not name.startswith(("bytes ", SENT, WRITTEN)):
+            continue
+        by_machine = np.bincount(machines, counts["grown"] * (measured & (counts["name"] == name)))
+        if (each := by_machine.sum() / receptions) >= 0.05:
+            figures[name.removeprefix("bytes ")] = round(float(each), 1)
             if name in (SENT, WRITTEN):
                 figures[f"{name}, busiest machine over mean"] = round(
-                    float(rates.max() / rates.mean()), 2
+                    float(by_machine.max() / by_machine.mean()), 2
                 )
     return figures

@@ -25,6 +25,7 @@ from skywatch.testbed.bench.faults import MEASURING_S, inflict
 from skywatch.testbed.bench.load import Feeders, feed_addresses, run_load
 from skywatch.testbed.bench.meter import run_meter
 from skywatch.testbed.bench.plan import Part, Plan
+from skywatch.testbed.bench.watcher import run_watcher
 from skywatch.testbed.simulator.live import Route
 from skywatch.testbed.simulator.scenario import Scenario
 
@@ -73,6 +74,8 @@ def run_parts(plan: Plan, folder: Path, share: Part | None, *, meter: bool) -> N
     work = [*_shared_work(plan, config, share)] if share else []
     if meter:
         work += [partial(run_meter, plan, config), *(_near_work(plan, config) if plan.near else ())]
+    if meter and share:
+        work.append(partial(run_watcher, plan, config))
     with ProcessPoolExecutor(len(work), spawn, _end_with_parent) as pool:
         jobs = [pool.submit(each) for each in work]
         try:

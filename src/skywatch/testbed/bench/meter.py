@@ -1,124 +1,87 @@
-"""Notes the processor time, memory and bytes of every process of one folder's nodes."""
+"""Notes the time, memory and bytes of every process of one folder's nodes, and of their machine."""
 
 import contextlib
-import re
-import socket
 import time
-from collections import Counter
+from collections.abc import Iterator
 from typing import Final
 
+import numpy as np
 import psutil
 import pyarrow as pa
-from prometheus_client.parser import text_string_to_metric_families
 
-from skywatch.base.errors import SkywatchError
 from skywatch.cluster.config import Config
-from skywatch.cluster.supervision.control import ask, recorded_pids
-from skywatch.offline.files.writer import table_writer
+from skywatch.cluster.supervision.control import recorded_pids
+from skywatch.testbed.bench.counts import Counts
 from skywatch.testbed.bench.crossings import Crossings
 from skywatch.testbed.bench.plan import Plan
+from skywatch.testbed.bench.times import MachineTimes, ProcessTimes, machine_times, process_times
 
 EVERY_S: Final = 5.0
 PERIOD_S: Final = 10.0
-SENT: Final = "sent"
-WRITTEN: Final = "written"
 
-_NUMBERING = re.compile(r"[-._]?\d\w*|-[a-z]$")  # of nodes and logs, whose like are added up
-_BYTES = pa.schema({"name": pa.string(), "per_s": pa.float64()})
-_SLOW = "skywatch_slow_verdict_seconds_bucket"
-_OVER_DEADLINE = {"+Inf": 1, "5.0": -1}  # by the bucket's bound
-_SLOW_VERDICTS = pa.schema({"stage": pa.string(), "count": pa.int64()})
-_CROSSINGS = pa.schema(
-    {"time": pa.float64(), "path": pa.string(), "role": pa.string(), "bytes": pa.int64()}
-)
-_USAGE = pa.schema(
-    {
+_EVERY_ROW = {"machine": pa.string(), "time": pa.float64()}
+_COLUMNS = {
+    "usage": {
         **dict.fromkeys(("node", "role"), pa.string()),
-        **dict.fromkeys(("time", "cpu_s", "memory_bytes"), pa.float64()),
-    }
-)
+        **dict.fromkeys(("memory_bytes", *ProcessTimes._fields), pa.float64()),
+    },
+    "machines": dict.fromkeys(MachineTimes._fields, pa.float64()),
+    "counts": {"name": pa.string(), "grown": pa.float64()},
+    "crossings": {"path": pa.string(), "role": pa.string(), "bytes": pa.int64()},
+}
+
+_Row = tuple[object, ...]
+
+
+class _Meter:
+    """Each row has what was used since the reading before. Shared pages count once."""
+
+    def __init__(self, config: Config) -> None:
+        self._config, self._counts, self._crossings = config, Counts(config), Crossings(config)
+        self._cores = psutil.Process(recorded_pids(config.folder)["supervisor"]).cpu_affinity()
+        self._machine = machine_times(self._cores)
+        self._processes: dict[int, ProcessTimes] = {}
+
+    def read(self, *, ends_period: bool) -> Iterator[tuple[str, _Row]]:
+        """Each row with the name of its table."""
+        processes = _processes(self._config)
+        before, self._machine = self._machine, machine_times(self._cores)
+        yield "machines", tuple(np.subtract(self._machine, before))
+        for pid, names in processes.items():
+            with contextlib.suppress(psutil.Error):
+                process = psutil.Process(pid)
+                times, memory = process_times(process), process.memory_full_info().pss
+                used = np.subtract(times, self._processes.get(pid, ProcessTimes()))
+                self._processes[pid] = times
+                yield "usage", (*names, memory, *used.clip(min=0))  # a thread may have ended
+        if ends_period and self._config.layout.datacenters:
+            nodes = {pid: node for pid, (node, _) in processes.items()}
+            for (*path, role), count in self._crossings.since_last(nodes).items():
+                yield "crossings", (" to ".join(path), role, count)
+        if ends_period:
+            roles = {pid: role for pid, (_, role) in processes.items()}
+            yield from (("counts", row) for row in self._counts.since_last(roles).items())
 
 
 def run_meter(plan: Plan, config: Config) -> None:
-    """`cpu_s` is what was used since the reading before. Shared pages count once."""
-    before: dict[int, float] = {}
-    first: tuple[float, Counter[str]] | None = None
-    machine, crossings, crossed = config.own_machine.name, Crossings(config), []
-    with table_writer(plan.path("usage", machine), _USAGE) as write:
-        for reading in range(int(plan.scenario.duration_s / EVERY_S) + 1):
-            if (at := plan.start + reading * EVERY_S) > plan.end:
-                break
-            time.sleep(max(at - time.time(), 0.0))
-            if first is None and at >= plan.measured_from:
-                first = time.time(), _counts_so_far(config)
-            if config.layout.datacenters and reading * EVERY_S % PERIOD_S == 0:
-                nodes = {pid: node for pid, (node, _) in _processes(config).items()}
-                crossed += [
-                    {"time": at, "path": " to ".join(path), "role": role, "bytes": count}
-                    for (*path, role), count in crossings.since_last(nodes).items()
-                ]
-            rows = []
-            for pid, (node, role) in _processes(config).items():
-                with contextlib.suppress(psutil.Error):
-                    process = psutil.Process(pid)
-                    cpu_s, memory = sum(process.cpu_times()[:2]), process.memory_full_info().pss
-                    rows.append((node, role, at, cpu_s - before.get(pid, 0.0), memory))
-                    before[pid] = cpu_s
-            write(
-                pa.Table.from_pylist(
-                    [dict(zip(_USAGE.names, r, strict=True)) for r in rows], _USAGE
-                )
-            )
-    began, counts = first or (plan.start, Counter())
-    grown, span_s = _counts_so_far(config) - counts, time.time() - began
-    slow = {name: grown.pop(name) for name in list(grown) if name.startswith(_SLOW)}
-    stages = [name.removeprefix(_SLOW) for name in slow]
-    plan.write("slow", machine, pa.table([stages, list(slow.values())], schema=_SLOW_VERDICTS))
-    rates = [count / span_s for count in grown.values()]
-    plan.write("bytes", machine, pa.table([list(grown), rates], schema=_BYTES))
-    if crossed:
-        plan.write("crossings", machine, pa.Table.from_pylist(crossed, _CROSSINGS))
+    machine, meter = config.own_machine.name, _Meter(config)
+    tables: dict[str, list[_Row]] = {}
+    for reading in range(int(plan.scenario.duration_s / EVERY_S) + 1):
+        if (at := plan.start + reading * EVERY_S) > plan.end:
+            break
+        time.sleep(max(at - time.time(), 0.0))
+        for table, row in meter.read(ends_period=reading * EVERY_S % PERIOD_S == 0):
+            tables.setdefault(table, []).append((machine, at, *row))
+    for table, rows in tables.items():
+        schema = pa.schema(_EVERY_ROW | _COLUMNS[table])
+        plan.write(table, machine, pa.table([*zip(*rows, strict=True)], schema=schema))
     if plan.fault:
         victims = plan.fault.victims(config.layout)
         bits = sum(1 << i for i, each in enumerate(config.layout.machines) if each.name in victims)
         plan.write("victims", machine, pa.table({"machines": pa.array([bits], pa.uint64())}))
 
 
-def _counts_so_far(config: Config) -> Counter[str]:
-    """Written to disk, sent from the machine's own address, and each metric that counts bytes.
-
-    With them are the verdicts that spent over 5 s in each stage.
-    A node that restarts counts from zero again, so these mean little in a run with a failure.
-    """
-    counts: Counter[str] = Counter()
-    for pid, (_, role) in _processes(config).items():
-        with contextlib.suppress(psutil.Error):
-            written = psutil.Process(pid).io_counters().write_bytes
-            counts.update({WRITTEN: written, f"{WRITTEN} by {role}": written})
-    address, sent = (
-        socket.gethostbyname(config.own_machine.host),
-        psutil.net_io_counters(pernic=True),
-    )
-    for interface, addresses in psutil.net_if_addrs().items():
-        if any(each.address == address for each in addresses):
-            counts[SENT] += sent[interface].bytes_sent
-    page = ""
-    with contextlib.suppress(SkywatchError):  # a run that ends in collapse needs its report too
-        page = ask(config, "GET", "/metrics", 10 * EVERY_S).decode()
-    for family in text_string_to_metric_families(page):
-        for sample in family.samples:
-            if sample.name.endswith("bytes_total"):
-                labels = (_NUMBERING.sub("", value) for value in sample.labels.values())
-                name = sample.name.removeprefix("skywatch_").removesuffix("_bytes_total")
-                counts[" ".join([name, *labels])] += int(sample.value)
-            elif sample.name == _SLOW:
-                sign = _OVER_DEADLINE.get(sample.labels["le"], 0)
-                counts[_SLOW + sample.labels["stage"]] += sign * int(sample.value)
-    return counts
-
-
 def _processes(config: Config) -> dict[int, tuple[str, str]]:
-    """Asking for the cluster's status would add to the cost that is being measured."""
     nodes = {node.name: (node.name, node.role.value) for node in config.local_nodes}
     supervisor = f"supervisor-{config.own_machine.name}", "supervisor"
     return {pid: nodes.get(name, supervisor) for name, pid in recorded_pids(config.folder).items()}

@@ -7,6 +7,7 @@ import pyarrow as pa
 from scipy.special import gammaincinv
 
 from skywatch.base.jit import Array
+from skywatch.live.scoring.stragglers import STAGES
 from skywatch.testbed.bench.cost import (
     between_datacenters,
     busiest_link,
@@ -116,8 +117,14 @@ def _stranded(plan: Plan, waits: Waits, failure: Failure | None) -> Array:
 
 def _slow_stages(plan: Plan) -> Figures:
     """By the scorers' own traces, which cover untimed messages too."""
-    stages, counts = plan.read("slow").values()
-    return {stage: int(counts[stages == stage].sum()) for stage in np.unique(stages)}
+    counts = plan.read("counts")
+    grown = counts["grown"] * (counts["time"] > plan.measured_from)
+
+    def within_s(bound: str, stage: str) -> int:
+        return int(grown[counts["name"] == f"slow_verdict_seconds_bucket {bound} {stage}"].sum())
+
+    over = {name: within_s("+Inf", name) - within_s("5.0", name) for name in (*STAGES, "takeover")}
+    return {stage: count for stage, count in over.items() if count}
 
 
 def _load(plan: Plan) -> Figures:

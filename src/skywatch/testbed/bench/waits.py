@@ -24,6 +24,8 @@ class Waits(NamedTuple):
     slow_feed: Array
     late: Array  # it has a late verdict, and no `seq`
     twice: Array  # a further copy was taken for another message, and given a second verdict
+    written: Array  # when its first copy left a feeder
+    issued: Array
     sent: Columns
 
 
@@ -65,7 +67,8 @@ def verdict_waits(sent: Columns, copies: Columns, verdicts: Columns) -> Waits:
     wait_s = np.where(np.isinf(issued), np.inf, arrived - sent["time"])
     slow_feed = written - sent["time"] > FEED_DELAY_S
     heard = np.flatnonzero(sent["timed"] & np.isfinite(written))
-    columns = sent["time"], wait_s, verdict, machines, slow_feed, seq == LATE, twice
+    late = seq == LATE
+    columns = sent["time"], wait_s, verdict, machines, slow_feed, late, twice, written, issued
     return Waits._make([*(column[heard] for column in columns), _take(sent, heard)])
 
 

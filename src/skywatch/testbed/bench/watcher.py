@@ -1,0 +1,59 @@
+"""Asks for the cluster's status again and again, and notes each problem with its machine."""
+
+import re
+import time
+from collections.abc import Iterator
+from typing import Final
+
+import msgspec
+import pyarrow as pa
+
+from skywatch.base.errors import SkywatchError
+from skywatch.cluster.config import Config, Role
+from skywatch.cluster.health import ClusterStatus
+from skywatch.cluster.supervision.control import ask
+from skywatch.testbed.bench.plan import Plan
+
+WATCH_EVERY_S: Final = 5.0
+ASKED: Final = "asked"
+"""In the `role` column of a row that each answer leaves, with or without problems."""
+MACHINE: Final = "machine"
+"""There too, for a problem of a whole machine or cluster."""
+
+_PATIENCE_S: Final = 30.0
+_PROBLEMS = pa.schema(
+    {"time": pa.float64(), **dict.fromkeys(("machine", "role", "problem"), pa.string())}
+)
+
+
+def run_watcher(plan: Plan, config: Config) -> None:
+    """Begins at once, so it can time the cluster's start too."""
+    rows: list[tuple[float, str, str, str]] = []
+    while (asked := time.time()) <= plan.end:
+        try:
+            answer = ask(config, "GET", "/cluster", _PATIENCE_S)
+            problems = msgspec.json.decode(answer, type=ClusterStatus).problems
+        except SkywatchError:
+            problems = [f"{machine.name}: unknown" for machine in config.layout.machines]
+        rows += [(asked, *row) for row in [("", ASKED, ""), *placed(problems, config)]]
+        time.sleep(max(asked + WATCH_EVERY_S - time.time(), 0.0))
+    plan.write("problems", 0, pa.table([*zip(*rows, strict=True)], schema=_PROBLEMS))
+    places = {(node.machine, node.role.value) for node in config.layout.nodes}
+    machines, roles = zip(*sorted(places), strict=True)
+    failed = plan.fault.victims(config.layout) if plan.fault else []
+    has_failed = [machine in failed for machine in machines]
+    plan.write("roles", 0, pa.table({"machine": machines, "role": roles, "failed": has_failed}))
+
+
+def placed(problems: list[str], config: Config) -> Iterator[tuple[str, str, str]]:
+    """Each with the machine and the role that it is about. The machine may be empty."""
+    nodes = {node.name: (node.machine, node.role.value) for node in config.layout.nodes}
+    nodes |= {machine.name: (machine.name, MACHINE) for machine in config.layout.machines}
+    for problem in problems:
+        subject, _, rest = problem.partition(": ")
+        if subject in nodes:
+            yield *nodes[subject], rest
+        elif server := re.match(r"(?:storage|the replica) on ([^\s:]+)", problem):
+            yield server[1], Role.STORAGE.value, problem
+        else:
+            yield "", MACHINE, problem
