@@ -136,11 +136,15 @@ def _scenario(base: Scenario, changes: tuple[str, ...], fault: Fault | None) -> 
 
 def _report(out: Path, found: Figures) -> None:
     (out / "report.json").write_bytes(msgspec.json.format(msgspec.json.encode(found)))
-    periods = found.pop("periods")
+    periods, spans = found.pop("periods"), found.pop("where_the_time_went")
     for name, value in found.items():
         click.echo(f"{name}: {_line(value)}")
     for period in periods:
         click.echo(_line(period))
+    for span, tables in spans.items():
+        for table, rows in tables.items():
+            for name, row in rows.items():
+                click.echo(f"{span}, {table}, {name}: {_line(row)}")
     if any(found["wrong"].values()):
         raise click.ClickException("some answers were wrong")
 

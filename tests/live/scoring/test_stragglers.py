@@ -1,4 +1,5 @@
 import asyncio
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -65,3 +66,21 @@ def test_slow_reception_logs_are_blamed():
     counts, seconds = grown(scenario)
     assert counts["log"] > 100 and not counts["takeover"]
     assert seconds["log"] > 0.7 * sum(seconds.values())
+
+
+def test_a_sample_of_prompt_verdicts_is_traced_too():
+    def read(name):
+        samples = (sample for family in REGISTRY.collect() for sample in family.samples)
+        return Counter({tuple(s.labels.values()): s.value for s in samples if s.name == name})
+
+    async def scenario(world):
+        Cluster(world, 1)
+        await asyncio.sleep(60)
+
+    names = "skywatch_sampled_verdicts_total", "skywatch_sampled_verdict_seconds_total"
+    before = [*map(read, names)]
+    simulate(scenario, 0)
+    counts, seconds = (read(name) - was for name, was in zip(names, before, strict=True))
+    assert counts.total() > 5
+    for (within,), count in counts.items():
+        assert 0 < sum(seconds[stage, within] for stage in STAGES) / count <= float(within) + 0.05

@@ -54,6 +54,9 @@ def test_a_small_world_reports_its_fault_and_its_data_centres(tmp_path):
     assert report["fault"]["meanwhile"]["verdict_wait_s"]["max"] > 1.5
     assert report["wrong"]["verdicts_out_of_order"] == 0
     assert len(report["gbit_s_between_datacenters"]) == 6
+    repair = report["where_the_time_went"]["repair"]
+    assert repair["over_after_s"]["streams behind"]["of"] == 9
+    assert repair["roles"]["ingest"]["cores"] > 0 and repair["timed"]["typical"]["all"] > 0
 
 
 def check_no_worker_outlives_sigterm(cluster, out):

@@ -14,7 +14,7 @@ from prometheus_client.utils import floatToGoString
 from skywatch.base.jit import Array
 
 _BOUNDS_S: Final = np.array([0.05, 0.2, 0.5, 1.0, 2.0, 5.0, 15.0, 60.0, np.inf])
-_TOTALS_S: Final = np.array([0.3, 0.45, 0.7, 1.0, 1.4, 2.0, 3.0, 5.0, 10.0, 30.0, np.inf])
+_TOTALS_S: Final = np.array([0.3, 0.45, 0.7, 1, 1.4, 2, 3, 5, 10, 20, 50, 120, np.inf])
 
 
 class Stages(Collector):
@@ -61,7 +61,7 @@ class Ways(Collector):
         meaning = "Where those verdicts spent their time"
         sums = CounterMetricFamily(f"{self._name}_seconds", meaning, labels=["stage", "within"])
         for band in np.flatnonzero(self._counts):
-            within = floatToGoString(_TOTALS_S[band])
+            within = str(_TOTALS_S[band])
             counts.add_metric([within], self._counts[band])
             for stage, sum_s in zip(self._stages, self._sums_s[band], strict=True):
                 sums.add_metric([stage, within], sum_s)

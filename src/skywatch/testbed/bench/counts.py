@@ -18,7 +18,7 @@ SENT: Final = "sent"
 WRITTEN: Final = "written"
 
 _NUMBERING = re.compile(r"[-._]?\d\w*|-[a-z]$")  # of nodes and logs, whose like are added up
-_COUNTERS = "bytes_total", "seconds_total", "verdicts_total", "_sum", "_count", "_bucket"
+_COUNTERS = "_total", "_sum", "_count", "_bucket"
 
 
 class Counts:

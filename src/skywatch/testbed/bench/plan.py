@@ -1,10 +1,11 @@
 """What every process of one benchmark agrees on. Each leaves a table in the run's folder."""
 
 import contextlib
+import itertools
 import math
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -29,6 +30,11 @@ LATE: Final = 0
 """In the `seq` column, for a late verdict."""
 
 Part = tuple[int, int]
+
+
+class Span(NamedTuple):
+    began: float
+    ended: float
 
 
 @dataclass(frozen=True)
@@ -59,6 +65,14 @@ class Plan:
         assert self.fault
         began = self.measured_from + self.fault.after_s
         return began, began + self.fault.lasts_s
+
+    @property
+    def spans(self) -> dict[str, Span]:
+        """The measured part, cut at the fault and its repair."""
+        edges = [self.measured_from, *(self.harmed if self.fault else ()), self.end]
+        spans = map(Span._make, itertools.pairwise(min(edge, self.end) for edge in edges))
+        named = zip(("steady", "fault", "repair"), spans, strict=False)
+        return {name: span for name, span in named if span.began < span.ended}
 
     @property
     def one_in(self) -> int:

@@ -19,6 +19,7 @@ from skywatch.testbed.bench.meter import EVERY_S, PERIOD_S
 from skywatch.testbed.bench.plan import LATE, Plan
 from skywatch.testbed.bench.recovery import recovery
 from skywatch.testbed.bench.spreads import DEADLINE_S, Figures, alerting, share, spread, within
+from skywatch.testbed.bench.timing import where_the_time_went
 from skywatch.testbed.bench.waits import FEED_DELAY_S, Columns, Waits, onset_waits, verdict_waits
 
 AFTER_FAILURE_S: Final = 20.0
@@ -76,6 +77,7 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
         "wrong": _wrong(waits, stranded, verdicts, alerts) | wrong_incidents(detection),
         "cost": cost(plan, usage),
         "bytes_a_reception": traffic(plan, load["receptions_per_s"]),
+        "where_the_time_went": where_the_time_went(plan, waits, owed),
         "periods": periods,
     }
     if plan.has("crossings"):

@@ -1,15 +1,10 @@
 """Reads Linux's counts of where a process and a machine have spent their time."""
 
 import contextlib
-import os
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import psutil
-
-_TICK_S: Final = 1 / os.sysconf("SC_CLK_TCK")
-_DISK_FIELD: Final = 39  # `delayacct_blkio_ticks`, counted from the field after the name
-_COUNTS_DISK_WAITS: Final = Path("/proc/sys/kernel/task_delayacct")
 
 
 class ProcessTimes(NamedTuple):
@@ -19,7 +14,6 @@ class ProcessTimes(NamedTuple):
     kernel_s: float = 0.0  # the part of that in Linux: sockets, files and fresh pages
     main_thread_s: float = 0.0  # the part of that on the thread which runs the event loop
     queued_s: float = 0.0  # its threads were ready, and had no core
-    disk_s: float = 0.0  # its threads were blocked on a disk; NaN if Linux is not counting
 
 
 class MachineTimes(NamedTuple):
@@ -34,17 +28,14 @@ class MachineTimes(NamedTuple):
 
 
 def process_times(process: psutil.Process) -> ProcessTimes:
-    main_thread_s = queued_s = disk_s = 0.0
+    main_thread_s = queued_s = 0.0
     for thread in Path(f"/proc/{process.pid}/task").glob("*"):
         with contextlib.suppress(OSError):  # it has just ended
             ran_ns, queued_ns, _ = map(int, (thread / "schedstat").read_text().split())
-            fields = (thread / "stat").read_text().rpartition(")")[2].split()
             main_thread_s += ran_ns / 1e9 * (thread.name == str(process.pid))
             queued_s += queued_ns / 1e9
-            disk_s += int(fields[_DISK_FIELD]) * _TICK_S
     user_s, kernel_s = process.cpu_times()[:2]
-    disk_s = disk_s if _counts_disk_waits() else float("nan")
-    return ProcessTimes(user_s + kernel_s, kernel_s, main_thread_s, queued_s, disk_s)
+    return ProcessTimes(user_s + kernel_s, kernel_s, main_thread_s, queued_s)
 
 
 def machine_times(cores: list[int]) -> MachineTimes:
@@ -54,7 +45,3 @@ def machine_times(cores: list[int]) -> MachineTimes:
         for t in (every[core] for core in cores)
     ]
     return MachineTimes(*map(sum, zip(*rows, strict=True)))
-
-
-def _counts_disk_waits() -> bool:
-    return _COUNTS_DISK_WAITS.exists() and _COUNTS_DISK_WAITS.read_text().strip() == "1"

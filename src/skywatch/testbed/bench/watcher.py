@@ -9,17 +9,18 @@ import msgspec
 import pyarrow as pa
 
 from skywatch.base.errors import SkywatchError
-from skywatch.cluster.config import Config, Role
+from skywatch.cluster.config import Config, Layout, Role
 from skywatch.cluster.health import ClusterStatus
 from skywatch.cluster.supervision.control import ask
 from skywatch.testbed.bench.plan import Plan
 
-WATCH_EVERY_S: Final = 5.0
 ASKED: Final = "asked"
 """In the `role` column of a row that each answer leaves, with or without problems."""
 MACHINE: Final = "machine"
 """There too, for a problem of a whole machine or cluster."""
 
+_EVERY_S: Final = 5.0
+_BEFORE_THE_LOAD_S: Final = 1.0
 _PATIENCE_S: Final = 30.0
 _PROBLEMS = pa.schema(
     {"time": pa.float64(), **dict.fromkeys(("machine", "role", "problem"), pa.string())}
@@ -35,20 +36,19 @@ def run_watcher(plan: Plan, config: Config) -> None:
             problems = msgspec.json.decode(answer, type=ClusterStatus).problems
         except SkywatchError:
             problems = [f"{machine.name}: unknown" for machine in config.layout.machines]
-        rows += [(asked, *row) for row in [("", ASKED, ""), *placed(problems, config)]]
-        time.sleep(max(asked + WATCH_EVERY_S - time.time(), 0.0))
+        rows += [(asked, *row) for row in [("", ASKED, ""), *placed(problems, config.layout)]]
+        rest_s = _EVERY_S if asked > plan.start else _BEFORE_THE_LOAD_S
+        time.sleep(max(asked + rest_s - time.time(), 0.0))
     plan.write("problems", 0, pa.table([*zip(*rows, strict=True)], schema=_PROBLEMS))
-    places = {(node.machine, node.role.value) for node in config.layout.nodes}
-    machines, roles = zip(*sorted(places), strict=True)
-    failed = plan.fault.victims(config.layout) if plan.fault else []
-    has_failed = [machine in failed for machine in machines]
-    plan.write("roles", 0, pa.table({"machine": machines, "role": roles, "failed": has_failed}))
+    layout = config.layout
+    victims = plan.fault.victims(layout) if plan.fault else []
+    plan.write("layout", 0, pa.table({"shards": [layout.shards], "victims": [" ".join(victims)]}))
 
 
-def placed(problems: list[str], config: Config) -> Iterator[tuple[str, str, str]]:
+def placed(problems: list[str], layout: Layout) -> Iterator[tuple[str, str, str]]:
     """Each with the machine and the role that it is about. The machine may be empty."""
-    nodes = {node.name: (node.machine, node.role.value) for node in config.layout.nodes}
-    nodes |= {machine.name: (machine.name, MACHINE) for machine in config.layout.machines}
+    nodes = {node.name: (node.machine, node.role.value) for node in layout.nodes}
+    nodes |= {machine.name: (machine.name, MACHINE) for machine in layout.machines}
     for problem in problems:
         subject, _, rest = problem.partition(": ")
         if subject in nodes:
