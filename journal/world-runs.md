@@ -177,3 +177,4 @@ Two were of messages sent 392 s into the cut, and came 512 s late. The second vi
 Since the third, only six machines store, and learning is split by region. Neither has met the whole.
 Where does the time go now, by phase, role and stage, and how far is each from the hardware's limit? Do six disks and their links carry every reception through a cut?
 One machine holds only 0.4 of the load, and has no distance. Skywatch last took up to 64 cores and the load takes about 40, so with a third cut off, the same 24 machines of eight cores are the fewest that do not starve it.
+Its answers are in [where the time goes](where-the-time-goes.md).

@@ -1,0 +1,101 @@
+# Where the time goes
+
+The main job is the whole `world`: 60,000 receivers that each feed two data centres, 3 million receptions a second, and 2,000 streams.
+`skywatch bench` measures every figure here but the limits. Each is from one run.
+
+## The machines
+
+There were 24 virtual machines of eight cores, in three data centres 20, 40 and 80 ms apart, with 0.1% loss, TLS, BBR and 12 shards.
+The one that was cut off lay between the others, so the survivors were 80 ms apart. Six machines only stored. On the rest Skywatch had four cores, and the feeders four.
+Their traffic went through tunnels, in packets of up to 60,000 bytes, and `tcp_wmem` allowed 32 MB. Processors differed by up to a factor of two.
+
+| bare, on the idle machines | |
+| --- | --- |
+| one TCP connection, near or at 80 ms | 1.1 to 1.3 Gbit/s |
+| four, to one machine at 80 ms | 2.3 Gbit/s |
+| one machine to four near ones | 5.0 to 5.2 Gbit/s |
+| writing 3 GB and syncing it | 2.2 GB/s |
+| free disk | 22 GB |
+
+**The hosts were shared.** We chose the 24 of 35 that lost least time to other tenants, and stored on the quietest. Some still lost a third.
+
+## The first table, at b1414d02
+
+    skywatch bench world --near --set seed=60003 --set quiet_s=60 --fault cut-off --fault-after 100
+
+**It was on time with no fault, late throughout the cut, and never caught up.** We ended the cut after 300 s, since the storing machines' disks were filling.
+They were full 220 s after the repair, which ended the run. A fifth of the timed messages then had no verdict yet. None had two, and no honest aircraft was alerted.
+
+### Phases
+
+Seconds until half of the machines that had the trouble were through, 90%, and the last. A dash is never, in the time watched.
+
+| phase | half | 90% | last | limit | how the limit is counted | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| start, until `status` passes | 25 | 25 | 25 | 3 | 1.5 s to load a node's code, and an election | waiting for others: storage had a leader at 10 s, and lanes at 20 |
+| the cut, until a shard is on time | - | - | - | 1.5 | 1 s of silence, and a few round trips of 80 ms | waiting for slices |
+| repair: replicas | 130 | 130 | 130 | 14 | 9.3 GB into each of two machines, at 5.2 Gbit/s | waiting; the last was 53% idle |
+| repair: lane leaders placed | 135 | 140 | 140 | 14 | the same | waiting for the replicas |
+| repair: every write taken in time | 45 | 145 | 160 | 0 | live traffic could go first | queued behind that copy |
+| repair: the archive | 55 | 65 | 65 | 9 | 5 GB over two links, at 2.3 Gbit/s each | rationed, by design |
+| repair: backlogs | 155 | - | - | 18 | 680 million receptions of 15 bytes, over those links | waiting for late shards; 570 million were left |
+| repair: shards on time, streams current, `status` | - | - | - | 18 | the slowest of the above | waiting for slices. Lag grew by 0.5 s a second, to 130 s. |
+
+There is no long tail. All machines waited together.
+
+### One verdict
+
+Mean seconds, for those around the median and for the slowest 1%. The stages are from the scorers' sample, and the last two rows from the benchmark's timed messages. The samples differ, so they do not add up.
+
+| stage | steady: typical | slowest 1% | cut: typical | slowest 1% | repair: typical | limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| `feed`: the feeder, and the wait for a sweep | 0.32 | 0.46 | 0.34 | 0.36 | 0.32 | 0.06, the feeder's own |
+| `backlog`: until its entry ends | 0.03 | 0.05 | 0.34 | 0.37 | 0.41 | 0 |
+| `log`: its commit, and the slice's way to the scorer | 0.30 | 0.45 | **7.3** | **13.9** | **49** | 0.06: a round trip to a majority, and one way; 0.12 in the cut |
+| `queue`: waiting for the other logs | 0.31 | 0.30 | **4.7** | **6.9** | **11** | 0 |
+| `order`: the engine's hold for further copies | 0 | **0.99** | 0.12 | 0.16 | 0.24 | a rule |
+| `engine` | 0.11 | 0.13 | 0.25 | 0.25 | 0.25 | 0.04: 100,000 receptions at 400 ns |
+| `commit` | 0.07 | 0.07 | 0.17 | 0.16 | 0.11 | 0.03; 0.08 in the cut |
+| from its tick's start to the operator | 0.44 | 1.32 | 0.87 | 0.97 | 0.78 | 0.11: those two, and one way |
+| **from transmission to the operator** | **1.39** | **3.7** | **11.8** | **42** | **44** | **0.25**; 0.35 in the cut |
+
+### The machines' time
+
+Percent of the cores that Skywatch could use, by Linux's own count. The tunnel's work on those cores is included.
+
+| | computing | in the kernel | network interrupts | waiting for a disk | stolen by the host | idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| 18 that compute: steady; cut; repair | 42; 41; 46 | 11; 11; 14 | 3; 3; 3 | 0; 0; 0 | 9; 7; 3 | 35; 39; 34 |
+| 6 that store | 9; 9; 14 | 16; 13; 20 | 4; 4; 5 | 1; 1; 2 | 7; 5; 5 | 62; 69; 54 |
+
+| role | cores: steady; cut; repair | steady: in the kernel | threads queued for a core | busiest main thread: steady; repair | GiB: steady; repair | floor, cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 18 ingest nodes | 12.6; 12.7; 15.0 | 2.8 | 1.1 | 0.73; 0.82 | 13; 21 | 4.2 |
+| 36 scorers | 10.2; 9.0; 8.9 | 1.4 | 3.0 | 0.24; 0.25 | 13; 49 | 5.7 |
+| 18 gateways | 7.0; 8.4; 9.2 | 1.1 | 1.1 | 0.53; 0.93 | 7; 8 | 0.6 |
+| 24 archivers | 5.0; 4.3; 7.0 | 1.2 | 1.8 | 0.11; 0.24 | 6; 8 | 2.3 |
+| 6 storage servers | 4.9; 4.1; 6.8 | 2.6 | 0.7 | | 7; 15 | 0.6 |
+| the rest | 3.9; 4.3; 4.3 | 0.7 | 1.6 | | 13; 17 | 0.6 |
+| all | 43.6; 42.7; 51.1 | 9.8 | 9.2 | | 60; 118 | 14 |
+
+A floor is an estimate: the role's compiled kernels timed alone, plus the input and output that it cannot avoid, at 7 µs a `recv`, and 0.2, 0.3 and 0.8 ns a byte to encrypt, send and sync.
+
+### What that says
+
+**The machines mostly waited, so coordination comes first.** While shards were 100 s behind, their main threads were three quarters idle.
+
+1. **A scorer has one request for slices in flight for each log,** and asks for only 128 KB once an answer is slow. In the cut a pair needs about 190 KB/s. We read this in the code, and it fits the `log` stage.
+2. **Everything queues in the storage servers' routes.** In the cut each carried 100 to 150 Mbit/s over 80 ms, with 1 to 9 MB standing in its socket, which is up to 0.7 s a hop.
+   For the 31 bytes a reception that were written to logs, the servers also relayed 62 of the archive, 27 of slices, 25 of training and 18 of excerpts, and served 143 of log reads. The busiest sent 2 Gbit/s.
+3. **A late shard stops the archive, and so the trimming.** That turned lateness into full disks.
+
+### The runs before it
+
+| | cores | what happened |
+| --- | --- | --- |
+| 5beaca6d, on the first 24 machines given, with Linux's 4 MB `tcp_wmem` | 51 | The storing machines also had ingest nodes, writers and learners. With no fault the p99 was 16 to 41 s, and in a cut of 105 s it reached 98 s. Every message got its verdict once the load stopped, but 83 of 99,000 [got two](bugs/young-zeros-judge-twice.md), all in the first 62 s. |
+| b1414d02, on the same machines, with 32 MB | 44 | Still 12 to 32 s behind with no fault. Storing machines lost 40 to 70% of their time to the host, and a round trip inside a data centre took up to 400 ms. No keeper called them slow. |
+
+I first blamed the 4 MB window, and then the placing. Each was real, but the run was only on time once the storing machines had quiet hosts. We did not try quiet hosts with 4 MB.
+
+Linux's count of a thread's waits for a disk, `task_delayacct`, gave hundreds of seconds a second, so the meter uses each machine's `iowait`.
