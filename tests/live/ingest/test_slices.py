@@ -83,6 +83,55 @@ def test_a_reader_that_is_behind_asks_for_more_only_if_it_is_far(monkeypatch):
     assert near > 25 and far < 10
 
 
+def behind_a_link(delay_s, bytes_per_s=np.inf):
+    """An ingest node whose messages take their turns on it."""
+
+    async def run(store):
+        publish, link = store.bus.publish, asyncio.Lock()
+
+        async def late(subject, data, **options):
+            async with link:
+                await asyncio.sleep(len(data) / bytes_per_s)
+            await asyncio.sleep(delay_s)
+            await publish(subject, data, **options)
+
+        async def queued(*arguments, **options):
+            queue.create_task(late(*arguments, **options))
+
+        store.bus.publish = queued
+        async with asyncio.TaskGroup() as queue:
+            await ingest(store)
+
+    return run
+
+
+@pytest.mark.parametrize("spread", [False, True])
+@pytest.mark.parametrize("delay_s", [0.3, 0.8, 1.4])
+def test_a_reader_gains_on_the_clock_however_slow_the_answers(delay_s, spread, monkeypatch):
+    monkeypatch.setattr(slices, "ANSWER_BYTES", 100)  # one slice, which is 0.2 s of the log
+
+    async def scenario(world):
+        world.has_every_log = False
+        world.spawn("a", behind_a_link(delay_s))
+        await asyncio.sleep(60)
+        async with asyncio.timeout(20):  # the log has that much, and one slice a time takes 30 s
+            return await read_all(world)
+
+    assert simulate(scenario, 0, spread)["whole"] == 0
+
+
+def test_a_reader_asks_for_no_more_than_a_thin_link_brings_in_time(monkeypatch):
+    monkeypatch.setattr(slices, "ANSWER_BYTES", 100)
+
+    async def scenario(world):
+        world.has_every_log = False
+        world.spawn("a", behind_a_link(0, bytes_per_s=1000))
+        await asyncio.sleep(60)
+        return await read_all(world)
+
+    assert simulate(scenario, 0)["whole"] == 0
+
+
 def test_one_of_many_shards_gets_slices_even_of_a_local_log():
     async def scenario(world):
         world.spawn("a", ingest)

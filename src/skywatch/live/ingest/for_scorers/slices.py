@@ -15,15 +15,19 @@ from typing import Final
 import msgspec
 
 from skywatch.cluster.logs import reception_log
-from skywatch.formats.receptions import slice_of
+from skywatch.core.intake.records import TICK_S
+from skywatch.formats.receptions import decode_header, slice_of
 from skywatch.storage.log import Bus, Entry, Inbox, Message, Store, Trimmed
 from skywatch.storage.log.bus import MESSAGE_BYTES
 from skywatch.storage.log.hedging import abandon
 
 ANSWER_BYTES: Final = 128 << 10
 """Every scorer may have an answer on its way at once, and heartbeats queue behind them all."""
-LARGEST_ANSWER_BYTES: Final = 1 << 20
-"""A scorer that is behind asks for up to this, while an answer's wait is mostly distance."""
+LARGEST_ANSWER_BYTES: Final = 2 << 20
+"""A scorer that is behind asks for up to this, if it needs to or the wait is mostly distance."""
+SPEED: Final = 3.0
+"""The multiple of the clock's speed at which it asks to get through the log, however slow the
+answers are. A fixed size gave less than a busy log writes; see journal/scorer-waits.md."""
 KEPT_ENTRIES: Final = 450
 KEPT_BYTES: Final = 192 << 20
 """Older entries are read from the log, once for all the scorers that are about as far behind."""
@@ -36,6 +40,7 @@ _DOUBT_S: Final = 1.1  # over half of that, so that a quiet log costs one probe 
 _PROBE_S: Final = 1.0
 _PULSE_S: Final = 0.25
 _SILENT_S: Final = 1.0
+_LONGEST_ANSWER_S: Final = 1.8  # or the pulses behind it would be missed
 _MOST_LEFT: Final = 5
 _READ_ENTRIES: Final = 25
 _WATERMARKS: Final = "watermarks"
@@ -222,14 +227,12 @@ async def follow_slices(
     while True:
         asked_at = now()
         if (fetched := await fetch()) is not None:
-            is_full = sum(map(len, fetched.slices)) >= wanted_bytes
-            has_room = is_full and now() < asked_at + 2 * store.bus.round_trip_s
-            wanted_bytes = min(2 * wanted_bytes, LARGEST_ANSWER_BYTES) if has_room else ANSWER_BYTES
+            wanted_bytes = _next_size(fetched.slices, now() - asked_at, store.bus.round_trip_s)
             for piece in fetched.slices:
                 yield Entry(first, piece, epoch=0)
                 first += 1
             continue
-        served = asyncio.create_task(until_served())
+        served, wanted_bytes = asyncio.create_task(until_served()), ANSWER_BYTES
         try:
             # A writer that is only slow answers that soon, and then costs just one whole entry.
             await asyncio.wait([served], timeout=0 if reads_whole() else _PROBE_S)
@@ -241,6 +244,16 @@ async def follow_slices(
                         break
         finally:
             served.cancel()
+
+
+def _next_size(slices: list[bytes], waited_s: float, round_trip_s: float) -> int:
+    """After an answer that took this long. A thin link must still bring the next well in time."""
+    if (size := sum(map(len, slices))) < ANSWER_BYTES / SPEED:
+        return ANSWER_BYTES
+    covered_s = decode_header(slices[-1]).through - decode_header(slices[0]).since
+    growth = max(SPEED * waited_s / max(covered_s, TICK_S), 2.0 * (waited_s < 2 * round_trip_s))
+    growth = min(growth, _LONGEST_ANSWER_S / max(waited_s, TICK_S))
+    return min(max(int(growth * size), ANSWER_BYTES), LARGEST_ANSWER_BYTES)
 
 
 def _subject(ingest: int) -> str:
