@@ -12,7 +12,6 @@ import numpy as np
 
 from skywatch.base.geo import to_lat_lon
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.base.records import join
 from skywatch.base.rows import Float32, Float64, Int32, Row, Rows, UInt8, UInt16, dtype_of
 from skywatch.core.engine.judging.context import Tick
 from skywatch.core.engine.outcome import BELATED, Belated
@@ -33,6 +32,7 @@ ENOUGH: Final = 30
 
 _GOOD_NIC, _POOR_NIC, _GOOD_NACP, _POOR_NACP, _HINT, _OUTRIGHT = range(6)
 _WEIGHTS = 0, 8, 0, 10, 1, 5
+_KEY_BUCKETS = 4096
 
 
 class _Sign(Row):
@@ -52,16 +52,14 @@ _SIGN = dtype_of(_Sign)
 
 def runs_in(batch: Batch, tick: Tick, followed: Array) -> Array:
     """Returns an outcome's `belated`. `followed` is the tracker's table."""
-    parts = []
+    signs, count = np.empty(len(batch.receptions) + len(batch.unplaced), _SIGN), 0
     for copies, are_positions in (batch.receptions, True), (batch.unplaced, False):
-        signs = np.empty(len(copies), _SIGN)
-        parts.append(signs[: _read(copies, are_positions, tick.now, tick.delays, signs)])
-    ailing = [
-        each["key"][(each["kind"] != _GOOD_NIC) & (each["kind"] != _GOOD_NACP)] for each in parts
-    ]
-    keys = np.unique(np.concatenate(ailing))  # no other aircraft has a run, and sorting is slow
-    signs = join([each.compress(np.isin(each["key"], keys)) for each in parts])
-    signs = signs.take(np.lexsort([signs[n] for n in ("time", "connection", "receiver", "key")]))
+        count += _read(copies, are_positions, tick.now, tick.delays, signs[count:])
+    signs = signs[: _keep_ailing(signs[:count], np.zeros(_KEY_BUCKETS, bool))]
+    if len(signs):
+        signs = signs.take(
+            np.lexsort([signs[n] for n in ("time", "connection", "receiver", "key")])
+        )
     runs = np.zeros(2 * len(signs), BELATED)
     return runs[: _find_runs(signs, tick.feeds, tick.sites, followed, runs)].copy()
 
@@ -84,6 +82,18 @@ def _read(copies: Array, are_positions: bool, now: float, delays: Array, signs: 
         sign.altitude_m = pressure_altitude_m(head, body)
         sign.dated = copy.flags & (BACKLOG | CLOCKED) != BACKLOG
         count += 1
+    return count
+
+
+@kernel
+def _keep_ailing(signs: Rows[_Sign], ailing: Array) -> int:
+    """Drop most aircraft that have only good signs, and so no run. Returns the signs left."""
+    for sign in signs:
+        ailing[sign.key % _KEY_BUCKETS] |= sign.kind != _GOOD_NIC and sign.kind != _GOOD_NACP
+    count = 0
+    for place, sign in enumerate(signs):
+        if ailing[sign.key % _KEY_BUCKETS]:
+            signs[count], count = signs[place], count + 1
     return count
 
 
