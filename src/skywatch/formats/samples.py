@@ -1,4 +1,4 @@
-"""Training samples in two fifths of their bytes, since they cross between data centres."""
+"""Training samples in two fifths of their bytes, for when they cross between data centres."""
 
 from typing import Self
 
@@ -20,7 +20,7 @@ class PackedTraining(msgspec.Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, training: Training) -> Self:
         tables = [to_planes(table) if len(table) else None for table in _tables(training)]
-        copies = training.copies.take(np.argsort(training.copies["id"], kind="stable"))
+        copies = training.copies.take(np.argsort(training.copies["id"]))
         return cls(tables, memoryview(pack_receptions(copies) if len(copies) else b""))
 
     def unpacked(self) -> Training:

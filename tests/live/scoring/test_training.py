@@ -62,6 +62,8 @@ async def test_the_end_of_a_backlog_goes_at_once_and_later_samples_wait_again():
 class Shards:
     """Senders and a teacher's receiver. Each sample names its shard and its second."""
 
+    round_trip_s = 0.04
+
     def __init__(self, count, subject=FOR_CALIBRATOR):
         self.inbox, self.subject = Inbox(), subject
         self.receiver = Receiver(self.inbox)

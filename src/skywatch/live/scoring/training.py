@@ -38,8 +38,8 @@ clock sends the learner nothing: cells can wait, but verdicts need clocks of the
 HELD_BYTES: Final = 256 << 20
 """Of samples from shards that are ahead. Further ones are dropped."""
 
-_FORMAT: Final = "training/6"
-_PLAIN_FORMAT: Final = "training/5"  # before edition 3
+_FORMAT: Final = "training/6"  # from edition 3, where the bytes cost more than packing them does
+_PLAIN_FORMAT: Final = "training/5"
 _LONG_AGO_S: Final = 255  # longer than any tally is kept
 _STEP_S: Final = 0.25
 _CAUGHT_UP_S: Final = 0.15  # behind the clock
@@ -115,9 +115,10 @@ class Sender:
         division = division_in_force(sites)
         for index, region in enumerate(division.regions):
             for teacher, part in _parts(region.share_of(training), lag_s):
-                for note in _packed(_Note(now, self._shard, len(sites.ids), part, listening)):
-                    if len(note) <= MESSAGE_BYTES:
-                        await self._bus.publish(subject_of(teacher, division.drawing, index), note)
+                note = _Note(now, self._shard, len(sites.ids), part, listening)
+                for data in _packed(note, is_far=self._bus.round_trip_s > 0):
+                    if len(data) <= MESSAGE_BYTES:
+                        await self._bus.publish(subject_of(teacher, division.drawing, index), data)
             training = training._replace(sightings=training.sightings[:0])  # any one passes them on
 
 
@@ -140,9 +141,9 @@ def _parts(training: Training, lag_s: float) -> Iterator[tuple[str, Training]]:
         yield FOR_LEARNER, no_training()._replace(tallies=training.tallies)
 
 
-def _packed(note: _Note) -> Iterator[bytes]:
+def _packed(note: _Note, *, is_far: bool) -> Iterator[bytes]:
     """Until an upgrade is finished, the teacher may have either release."""
-    if edition.in_force >= 3:
+    if is_far and edition.in_force >= 3:
         packed = PackedTraining.of(note.training)
         yield pack(_FORMAT, _PackedNote(note.now, note.shard, note.sites, packed, note.spans))
         return
