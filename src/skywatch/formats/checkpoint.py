@@ -28,7 +28,15 @@ FORMAT: Final = "checkpoint/2"
 _EARLIER: Final = ("checkpoint/1",)  # of which only the carryover can be used
 _WITH_PRELUDE: Final = b"succession/1\n"
 _LENGTH_BYTES: Final = 4
-_LARGE: Final = ("aircraft", "tracks", "messages", "copies", "pages", "followed")
+_LARGE: Final = {
+    "aircraft": -1,
+    "tracks": -1,
+    "copies": -1,
+    "messages": 1,
+    "pages": 1,
+    "followed": 1,
+}
+"""With their levels of compression. A Huffman code would take the first three only 3% lower."""
 
 
 class Checkpoint(NamedTuple):
@@ -66,7 +74,7 @@ def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
     rest, departed = checkpoint._replace(snapshot=snapshot._replace(**emptied)), snapshot.departed
     state, gone = (zstandard.compress(pack(FORMAT, part), 1) for part in (rest, departed))
     memos = pack_memos(snapshot.memos)
-    tables = {name: to_planes(getattr(snapshot, name)) for name in _LARGE}
+    tables = {name: to_planes(getattr(snapshot, name), level) for name, level in _LARGE.items()}
     stored = _Stored(snapshot.carryover, memoryview(state), memoryview(gone), memos, tables)
     return pack(FORMAT, stored)
 

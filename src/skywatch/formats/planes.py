@@ -23,10 +23,10 @@ class Planes(msgspec.Struct, frozen=True, array_like=True):
     pieces: list[memoryview]
 
 
-def to_planes(table: Array) -> Planes:
-    """Padding is left out."""
+def to_planes(table: Array, level: int = 1) -> Planes:
+    """Padding is left out. `level` is Zstandard's."""
     rows, columns = _bytes_of(np.ascontiguousarray(table))
-    compressor, pieces = zstandard.ZstdCompressor(1), []
+    compressor, pieces = zstandard.ZstdCompressor(level), []
     step = max(PIECE_BYTES // len(columns), 1)
     for start in range(0, len(rows), step):
         piece = rows[start : start + step]
