@@ -31,6 +31,7 @@ So leaving it unparsed is worth a sixth, and the node's own bookkeeping was wort
 
 - A receiver is a *spare* on a node while receipts from a node of higher rank keep coming in time. It stops being one when it has had none in time for 0.5 s of its stream.
 - Its copies go into the entry 0.4 s after their own, less what has had a receipt by then. What is left is on the disk 0.8 s after it may have arrived, unless the log has it.
+- While receipts are taking over 0.4 s, copies wait 0.8 s. They go to the disk at the same time as ever, and sit out one more entry there.
 - A copy that was read a tick before the recorded one is recorded too, since it has the first time.
 - Nothing waits on a node whose disk has refused a parcel in the last 30 s, or that is stopping.
 
@@ -42,6 +43,10 @@ Large clusters now tick every 0.4 s, and never 0.6. That is half as many message
 
 - **Waiting because a receipt came before its copy.** That does show a late connection, but chance gives it too. Both nodes then waited for each other, and a copy took 0.59 s in place of 0.3. A late connection now waits only for the rest of a run that it has begun.
 - **Ending the wait at the first miss.** A sparse feed's read is often one copy, which just missed the other node's read. With entries of 0.4 s, 3% more were recorded twice.
+
+- **One wait of 0.4 s.** It recorded each reception once on one machine, and about 1.6 times in the whole `world` (b1414d02). There a node took about 0.2 s over its sweep and 0.3 s to commit, judging by what waited, so most receipts just missed.
+  Always waiting 0.8 s would record copies 1.2 s late when a node fails, also where nothing is gained. The longer wait has a price of its own: what has had no receipt at 0.8 s is written to the disk, at 150 ns a copy.
+- **Keeping unused receipts in the hash table.** A copy that is recorded twice leaves one. In that run matching took a tenth of the node, against 3% on one machine, probably since each look-up missed the cache. After 10 to 20 s they now go to the shelf.
 
 ## After a cut
 

@@ -31,6 +31,7 @@ from skywatch.core.intake.records import RECEPTION
 from skywatch.formats.receptions import decode_batch, decode_header
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.connections import acceptor, ports
+from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.recording.holding import Holding
 from skywatch.storage.log import Writer
 from tests.core.intake.streams import START, beast, hello, position
@@ -125,6 +126,7 @@ class Cluster:
         self.kept = {}  # by the same: when a disk or a log first had it
         self.story = []
         self.is_uneven = False  # each connection stalls, redials and lacks frames, by itself
+        self.receipt_s = 0.0  # by which every receipt is late
         self._harmed = set()
 
     async def enrol(self, *rows):
@@ -378,6 +380,17 @@ def simulate(scenario, seed, folder):
             cluster.note_kept(decode_batch(data).receptions)
         return number
 
+    def send_late(courier, recorded, send=Courier.send):
+        if not cluster.receipt_s:
+            return send(courier, recorded)
+
+        async def later():
+            await asyncio.sleep(cluster.receipt_s)
+            with contextlib.suppress(RuntimeError):  # its node has stopped
+                send(courier, recorded)
+
+        return asyncio.create_task(later())
+
     async def main():
         asyncio.get_running_loop().set_task_factory(_new_task)
         try:
@@ -392,6 +405,7 @@ def simulate(scenario, seed, folder):
     numbers = count()
     with (
         mock.patch.object(Holding, "hold", held),
+        mock.patch.object(Courier, "send", send_late),
         mock.patch.object(Writer, "append", appended),
         mock.patch.object(ports.Ports, "_listen", _listen),
         mock.patch.object(Layout, "tick_s", ENTRY_S[seed % len(ENTRY_S)]),

@@ -66,7 +66,7 @@ class Crowd:
         heard["receiver"] = self.rng.integers(RECEIVERS, size=len(heard))
         heard["body"], heard["clock"] = np.arange(len(heard)), heard["server_time"] * 12e6
         self.delays_s, self.loss = [0.0, 0.05, 0.1], 0.0
-        self.reported_at = START
+        self.reported_at, self.receipt_s = START, 0.0  # by which every receipt is late
         self.owed = set()  # what a node has read, and then had time to make safe
         self.recorded_at = np.full(len(heard), np.inf)
         self.first_read, self.first_logged = np.full((2, len(heard)), np.inf)
@@ -107,7 +107,11 @@ class Crowd:
             sooner_s = np.where(is_tie & (self.every_s > TICK_S), abs(before - read), before - read)
             self.made_sooner[serials] |= (sooner_s > TICK_S / 2) & np.isfinite(before)
             np.minimum.at(self.first_logged, serials, read)
-            courier.send(batch.receptions)
+            if self.receipt_s:
+                loop = asyncio.get_running_loop()
+                loop.call_later(self.receipt_s, lambda: store.dead or courier.send(batch[0]))
+            else:
+                courier.send(batch.receptions)
 
         outlet = Outlet(commit, lambda _: asyncio.sleep(0))
         recorder = Recorder(outlet, last, self.disks[index], self.every_s)
@@ -142,8 +146,8 @@ class Crowd:
             recorder.spares.is_well = recorder.ticks_behind < 3 and not recorder.has_backlog
             through = time // TICK_S * TICK_S
             tick = Tick(through, self.every_s, through - TICK_S)
-            batch, overdue = recorder.spares.sift(batch, tick, NOBODY)
-            recorder.add(batch, through, False, overdue)
+            batch, lots = recorder.spares.sift(batch, tick, NOBODY)
+            recorder.add(batch, through, False, lots)
 
 
 @pytest.mark.parametrize(
@@ -175,6 +179,24 @@ def test_when_a_node_fails_the_other_records_within_the_delay_allowed_to_feeds(e
     simulate(scenario, seed)
 
 
+@pytest.mark.parametrize("every_s", [0.2, 0.4])
+@pytest.mark.parametrize("receipt_s", [0.4, 0.5])
+def test_while_receipts_are_slow_spares_wait_for_them_on_the_disk(every_s, receipt_s):
+    async def scenario(world):
+        crowd = Crowd(world, 20, every_s)
+        crowd.receipt_s, crowd.delays_s = receipt_s, [0.0] * 3
+        await asyncio.sleep(world.random.uniform(18, 19))
+        crowd.nodes[0].kill()
+        await asyncio.sleep(9)
+        assert crowd.copies()[3 * PER_S : 15 * PER_S].mean() < 1.02
+        assert np.max(crowd.recorded_at - crowd.heard["server_time"]) <= every_s + 0.81
+        for index in (1, 2):
+            assert_in_order_and_uptimes_true(crowd, index)
+            assert not any(decode_header(e).backlog for e in world.entries(f"receptions-{index}"))
+
+    simulate(scenario, 0, spread=True)
+
+
 def assert_in_order_and_uptimes_true(crowd, index):
     heard, logged = crowd.heard, np.zeros(len(crowd.heard), bool)
     latest = dict.fromkeys(range(RECEIVERS), -1)
@@ -203,11 +225,15 @@ def test_no_fault_loses_a_reception(seed):
 
 @pytest.mark.parametrize("every_s", [0.2, 0.4, 0.6])
 @pytest.mark.parametrize("cut_off", [False, True])
-def test_a_crash_costs_only_the_last_second_of_what_one_connection_alone_brought(every_s, cut_off):
+@pytest.mark.parametrize("receipt_s", [0.0, 0.5])
+def test_a_crash_costs_only_the_last_second_of_what_one_connection_alone_brought(
+    every_s, cut_off, receipt_s
+):
     lost_s = []
 
     async def scenario(parts_s, lives_s, world):
         crowd = Crowd(world, 10, every_s)
+        crowd.receipt_s = receipt_s
         await asyncio.sleep(parts_s)
         crowd.delays_s[0], parted = np.inf, crowd.time()  # its connections bring nothing more
         if cut_off:
@@ -295,8 +321,8 @@ def run_of_five():
 def passed_on(spares, copies, through, hurried=NOBODY):
     """How many copies are to be recorded, after a tick that read these."""
     tick = Tick(through, TICK_S, through - TICK_S)
-    batch, overdue = spares.sift(empty_batch()._replace(receptions=copies), tick, hurried)
-    return len(batch.receptions) + (len(overdue.copies) if overdue else 0)
+    batch, lots = spares.sift(empty_batch()._replace(receptions=copies), tick, hurried)
+    return len(batch.receptions) + sum(len(lot.copies) for lot in lots)
 
 
 def spares_with_receipt(recorded):

@@ -35,7 +35,7 @@ def test_so_it_is_when_each_connection_stalls_redials_and_lacks_frames(
     seed, fault_every_s, tmp_path
 ):
     async def uneven(cluster):
-        cluster.is_uneven = True
+        cluster.is_uneven, cluster.receipt_s = True, cluster.random.choice([0, 0.3, 0.5])
         await cluster.run(40, fault_every_s)
 
     cluster = simulate(uneven, seed, tmp_path)
@@ -77,8 +77,10 @@ def test_with_no_fault_most_second_copies_are_dropped(tmp_path):
 
 
 @pytest.mark.parametrize("seed", [0, 1, 2, 6], ids=["far", "near", "long", "long and far"])
-def test_over_like_paths_hardly_any_is_recorded_twice(seed, tmp_path):
+@pytest.mark.parametrize("receipt_s", [0, 0.5])
+def test_over_like_paths_hardly_any_is_recorded_twice(seed, receipt_s, tmp_path):
     async def alike(cluster):
+        cluster.receipt_s = receipt_s
         await cluster.begin()
         cluster.began = now()
         places = product(range(RECEIVERS), range(2))

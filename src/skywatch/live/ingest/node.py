@@ -412,9 +412,9 @@ class _Ingest:
         relays = np.array([each.sender for each in sweep.changed if each.relay], np.int64)
         may_wait = self._recorder.disk_is_sound and not self._stance.is_stopping
         tick = spares.Tick(through, layout.tick_s, self._read_all_at)
-        batch, overdue = self._spares.sift(batch, tick, relays if may_wait else None)
+        batch, lots = self._spares.sift(batch, tick, relays if may_wait else None)
         more_to_come = awaited.on_beast or awaited.in_spools
-        parcels = self._recorder.add(batch, through, more_to_come, overdue)
+        parcels = self._recorder.add(batch, through, more_to_come, lots)
         self._feeders.close(each for each in self._batcher.dropped if not each.closed)
         for connection in sweep.changed:
             if connection.relay and isinstance(row := connection.sender, int):

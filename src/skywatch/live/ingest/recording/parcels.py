@@ -22,7 +22,7 @@ import numpy as np
 from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
-from skywatch.live.ingest.recording.spares import Overdue, Spares
+from skywatch.live.ingest.recording.spares import Lot, Spares
 
 FRESH_S: Final = 2.0
 """A parcel that has waited longer no longer goes first."""
@@ -69,6 +69,7 @@ class Parcel:
     backlog: bool = False
     held: bool = False
     sifted: bool = False
+    lot: Lot | None = None  # while its receptions may yet be dropped, and no entry takes it
     hold_at: float = math.inf  # a tick, if that may be sooner than its own time suggests
     tick: int = 0  # at which it was added; these stand still in a freeze
 
@@ -90,7 +91,7 @@ class Parcel:
         return not self.backlog and self.time > through - FRESH_S
 
     def is_due(self, through: float) -> bool:
-        return self.backlog or self.time <= through
+        return self.backlog or (self.time <= through and not self.lot)
 
 
 class LostError(Exception):
@@ -133,6 +134,7 @@ class Parcels:
         self._on_disk: list[int] = []
         self._waiting: dict[int, Parcel] = {}
         self._lost: dict[int, Parcel] = {}
+        self._deferred: list[Parcel] = []  # those that have a `lot`
 
     def begin(self, last: Header | None, on_disk: list[int], now: float) -> list[int]:
         """Carry on from the log's last entry. Returns the parcels to `inherit` from the disk.
@@ -184,9 +186,9 @@ class Parcels:
         self._next = max(self._next, next_parcel(last))
 
     def add(
-        self, batch: Batch, through: float, more_to_come: bool, overdue: Overdue | None = None
+        self, batch: Batch, through: float, more_to_come: bool, lots: Sequence[Lot] = ()
     ) -> range:
-        """Take a tick's batch, after what is `overdue` of spares. Returns its parcels' numbers.
+        """Take a tick's batch, after these `lots` of spares. Returns its parcels' numbers.
 
         With `more_to_come`, older receptions may not have been read yet.
         """
@@ -194,9 +196,11 @@ class Parcels:
         before = self.through
         self._is_stuck = through <= before
         self.through, self._more_to_come = max(through, self.through), more_to_come
-        if overdue:
-            self._add(empty_batch()._replace(receptions=overdue.copies), overdue.hold_at)
-        self._add(batch, math.inf)
+        for lot in lots:
+            self._add(empty_batch()._replace(receptions=lot.copies), lot=lot)
+        for part, backlog in _parcels_of(batch):
+            self._add(part, backlog=backlog)
+        self._follow_lots()
         if self.disk_refuses:
             self._refused = self._ticks
         self._ticks += 1
@@ -206,11 +210,20 @@ class Parcels:
             self.ticks_behind += 1
         return range(first, self._next)
 
-    def _add(self, batch: Batch, hold_at: float) -> None:
-        for part, backlog in _parcels_of(batch):
-            parcel = self._waiting[self._next] = Parcel.of(self.through, part, backlog=backlog)
-            parcel.tick, parcel.hold_at = self._ticks, hold_at
-            self._next += 1
+    def _add(self, batch: Batch, *, backlog: bool = False, lot: Lot | None = None) -> None:
+        parcel = self._waiting[self._next] = Parcel.of(self.through, batch, backlog=backlog)
+        parcel.tick, self._next = self._ticks, self._next + 1
+        if lot:
+            parcel.lot, parcel.hold_at = lot, lot.hold_at
+            self._deferred.append(parcel)
+
+    def _follow_lots(self) -> None:
+        for parcel in self._deferred:
+            if (lot := parcel.lot) and parcel.batch:
+                parcel.keep_only(parcel.batch._replace(receptions=lot.copies))
+            if not lot or self._is_stuck or lot.due < self.through + _HALF_TICK_S:
+                parcel.lot = None
+        self._deferred = [parcel for parcel in self._deferred if parcel.lot]
 
     def with_receiver(self, parcels: range, receiver: int) -> Sequence[int]:
         """Those of a tick that has just been added which may have that receiver's receptions."""

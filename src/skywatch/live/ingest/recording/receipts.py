@@ -11,17 +11,21 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from skywatch.base.cache import prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.intake import keyed
 from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import CLOCKED, EXCESS, TURN
 
 KEPT_MINUTES: Final = 12
-"""For a node that is cut off, and at least as long by that node, until its backlog gets to them."""
-MOST_KEPT: Final = 8_000_000
-"""Receipts (540 MB) that have yet to find their runs."""
+"""For a node that is cut off."""
+SHELVED_MINUTES: Final = 20
+"""And by that node, until its backlog gets to them."""
 MOST_SHELVED: Final = 16_000_000
-"""And those (510 MB) for a backlog that has yet to be looked at."""
+"""Receipts (510 MB) that have yet to find their runs."""
+CURRENT_S: Final = 10.0
+"""A receipt is in the hash table for one or two such spells. Every live copy is looked up there, so
+it must fit the processor's cache."""
 
 UNWELL, SECOND, FIRST = range(1, 4)
 """The rank of a receipt's maker for its receiver. A node waits only for a higher one."""
@@ -46,6 +50,7 @@ _BREAK_S: Final = 1.0
 _SOONER_S: Final = 0.1  # half a tick: nodes read at the same ticks, so this tells an earlier read
 _SMALLEST_TABLE: Final = 1 << 12
 _TWINS_S: Final = 2.0  # longer than any copy waits
+_AHEAD: Final = 16
 _NO_ROW = _UNFINISHED = -1
 
 _LINK = np.dtype(
@@ -77,37 +82,53 @@ def receipts_for(receptions: Array, wanted: Array, twinned: Array) -> Array:
     return receipts.compress(is_proof & ((before_s < 0.0) | (before_s > _TWINS_S)))
 
 
+class _Shelved(NamedTuple):
+    receipts: Array
+    first: float  # of their times
+    last: float
+    until: float
+
+
 class Receipts:
     """Those that other nodes have sent."""
 
     def __init__(self) -> None:
         self._table: Array = np.zeros(_SMALLEST_TABLE, RECEIPT)
         self._filled = 0  # rows, with the used ones
-        self._shelf: list[tuple[float, Array]] = []  # each with its earliest time
+        self._shelf: list[_Shelved] = []
         self._latest: Array = np.zeros(0, np.int32)  # by receiver; only `match` uses it
+        self._spell = 0.0
 
     def __bool__(self) -> bool:
         return self._filled > 0 or bool(self._shelf)
 
-    def add(self, receipts: Array) -> None:
-        if self._filled + len(receipts) <= MOST_KEPT:
-            if 4 * (self._filled + len(receipts)) > 3 * len(self._table):
-                self._rebuild(len(receipts))
-            keyed.move(receipts, self._table)
-            self._filled += len(receipts)
+    def add(self, receipts: Array, now: float) -> None:
+        is_old = 0.0 < receipts["time"].max(initial=0.0) < now - 2 * CURRENT_S
+        if is_old:
+            self._shelve(receipts, now)
+        else:
+            self._enter(receipts)
 
-    def shelve(self, receipts: Array) -> None:
-        """Keep them out of the table, which would stall the node if it grew by millions."""
-        if sum(len(each) for _, each in self._shelf) < MOST_SHELVED:
-            self._shelf.append((float(receipts["time"].min()), receipts))
+    def age(self, now: float) -> None:
+        """Call it each tick."""
+        if now // CURRENT_S != self._spell:
+            self._spell, table = now // CURRENT_S, self._table
+            self._shelf = [each for each in self._shelf if each.until > now]
+            table["age"] += 1
+            self._shelve(table.compress((table["count"] > 0) & (table["age"] > 1)), now)
+            self._rebuild(0)
 
-    def unshelve(self, until: float) -> None:
-        """Add those that may cover what this node had read by then."""
-        shelf, until = self._shelf, until + _BREAK_S
-        self._shelf = [(time, receipts) for time, receipts in shelf if time > until]
-        for time, receipts in shelf:
-            if time <= until:
-                self.add(receipts)
+    def unshelve(self, parts: list[Array]) -> None:
+        """Make ready for a `match` of old receptions."""
+        heard = (part["server_time"] - part["lag_s"] for part in parts)
+        first = min(each.min(initial=np.inf) for each in heard) - CURRENT_S
+        last = max(part["server_time"].max(initial=0.0) for part in parts) + _BREAK_S
+        shelf, self._shelf = self._shelf, []
+        for each in shelf:
+            if each.first <= last and (first <= each.last or not each.last):
+                self._enter(each.receipts)
+            else:
+                self._shelf.append(each)
 
     def match(self, parts: list[Array]) -> list[Matches]:
         """Each connection's receptions must be in its order. Each receipt is used once."""
@@ -123,12 +144,17 @@ class Receipts:
         _match(links, self._table, *whole)
         return [Matches(*(each[start:end] for each in whole)) for start, end in edges]
 
-    def age(self) -> None:
-        """Forget those that came before the last call."""
-        for receipts in (self._table, *(each for _, each in self._shelf)):
-            receipts["age"] += 1
-        self._shelf = [(time, each) for time, each in self._shelf if each["age"][0] < 2]
-        self._rebuild(0)
+    def _enter(self, receipts: Array) -> None:
+        if 4 * (self._filled + len(receipts)) > 3 * len(self._table):
+            self._rebuild(len(receipts))
+        keyed.move(receipts, self._table)
+        self._filled += len(receipts)
+
+    def _shelve(self, receipts: Array, now: float) -> None:
+        if len(receipts) and sum(len(each.receipts) for each in self._shelf) < MOST_SHELVED:
+            times, receipts["age"] = receipts["time"], 0
+            until = now + 60 * SHELVED_MINUTES
+            self._shelf.append(_Shelved(receipts, float(times.min()), float(times.max()), until))
 
     def _rebuild(self, more: int) -> None:
         table = self._table
@@ -182,6 +208,7 @@ def _chain(links: Array, latest: Array) -> None:
 @kernel
 def _match(links: Array, table: Array, ranks: Array, begun: Array, sooner: Array) -> None:
     for first, link in enumerate(links):
+        prefetch(table[keyed.home_of(table, links[min(first + _AHEAD, len(links) - 1)].key)], 0, 1)
         if ranks[first]:
             continue
         receipt = table[keyed.find(table, link.key)]

@@ -1,7 +1,7 @@
 """Takes parcels to the reception log and to the disk, as `parcels.py` decides."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 import structlog
@@ -11,7 +11,7 @@ from skywatch.core.intake.records import Batch
 from skywatch.formats.receptions import Header, next_parcel
 from skywatch.live.ingest.recording.holding import Holding
 from skywatch.live.ingest.recording.parcels import PARTING_BYTES, Parcel, Parcels
-from skywatch.live.ingest.recording.spares import Overdue
+from skywatch.live.ingest.recording.spares import Lot
 
 _HELD_AT_ONCE = 8  # so that a slow disk syncs them together
 
@@ -53,9 +53,9 @@ class Recorder(Parcels):
         WAITING.set_function(lambda: self.waiting)
 
     def add(
-        self, batch: Batch, through: float, more_to_come: bool, overdue: Overdue | None = None
+        self, batch: Batch, through: float, more_to_come: bool, lots: Sequence[Lot] = ()
     ) -> range:
-        numbers = super().add(batch, through, more_to_come, overdue)
+        numbers = super().add(batch, through, more_to_come, lots)
         if self.is_entry_due:
             self._entry_due.set()
         self._may_hold.set()

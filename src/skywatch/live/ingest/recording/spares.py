@@ -18,7 +18,6 @@ from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
 from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
 from skywatch.live.ingest.recording.receipts import (
-    KEPT_MINUTES,
     RECEIPT,
     SECOND,
     UNWELL,
@@ -26,8 +25,9 @@ from skywatch.live.ingest.recording.receipts import (
     Receipts,
 )
 
-WAIT_S: Final = 0.4
-"""For a receipt, after the entry that a copy would have been in."""
+WAIT_S, LONG_WAIT_S = 0.4, 0.8
+"""For a receipt, after the entry that a copy would have been in. The longer applies while receipts
+are taking over the shorter, as they do between distant data centres."""
 IN_MEMORY_S: Final = 0.8
 """From when a copy may have arrived. It then goes to the disk, since a crash may cost a second."""
 FORGIVEN_S: Final = 0.5
@@ -37,7 +37,6 @@ WATCHED_TICKS: Final = 50
 """With no receipt for this long, a receiver's copies are not looked at."""
 
 _HALF_TICK_S = 0.1
-_SHELVED_AFTER_S = 30.0  # an older receipt is for a backlog
 
 DROPPED = Counter("skywatch_second_copies_dropped", "Receptions that another node had recorded")
 
@@ -61,20 +60,13 @@ class Tick(NamedTuple):
     unread_from: float  # the last earlier tick at which every socket was read
 
 
-class Overdue(NamedTuple):
-    """Copies that have waited in vain."""
-
-    copies: Array
-    hold_at: float  # the tick at which they must go to the disk
-
-
 @dataclass(slots=True)
-class _Lot:
-    """Copies that have had no receipt."""
+class Lot:
+    """Copies that have had no receipt. It shrinks until it is due, even if it is on the disk."""
 
     copies: Array
     due: float  # the end of the entry that is to take them
-    hold_at: float = math.inf
+    hold_at: float = math.inf  # the tick at which they must go to the disk
 
 
 class Spares:
@@ -82,8 +74,10 @@ class Spares:
         self.is_well = False  # shards take this node's entries promptly
         self._receipts = Receipts()
         self._receivers: Array = np.zeros(0, _RECEIVER)
-        self._passed: list[_Lot] = []  # kept for a moment, since a run may have begun in one
-        self._waiting: list[_Lot] = []  # each connection's copies follow those that have passed
+        self._passed: list[Lot] = []  # kept for a moment, since a run may have begun in one
+        self._deferred: list[Lot] = []  # handed over for the disk, and not yet due
+        self._waiting: list[Lot] = []  # a connection's copies are in the order of these three lists
+        self._slow_until = 0  # in ticks
         self._through, self._ticks = 0.0, 0
 
     @property
@@ -96,41 +90,44 @@ class Spares:
         return np.asarray(self._receivers["missed"])
 
     def hear(self, receipts: Array) -> None:
-        is_old = 0.0 < receipts["time"].max(initial=0.0) < self._through - _SHELVED_AFTER_S
-        (self._receipts.shelve if is_old else self._receipts.add)(receipts)
+        self._receipts.add(receipts, self._through)
+        awaited = receipts["time"][receipts["rank"] > UNWELL].max(initial=-math.inf)
+        if WAIT_S < self._through + _HALF_TICK_S - awaited < LONG_WAIT_S:
+            self._slow_until = self._ticks + WATCHED_TICKS
         self._make_room(receipts)
         self._receivers["watched_until"][receipts["receiver"]] = self._ticks + WATCHED_TICKS
 
-    def sift(self, batch: Batch, tick: Tick, hurried: Array | None) -> tuple[Batch, Overdue | None]:
-        """Returns what is to be recorded of a tick's batch, and before that of earlier ones.
+    def sift(self, batch: Batch, tick: Tick, hurried: Array | None) -> tuple[Batch, list[Lot]]:
+        """Returns what is to be recorded of a tick's batch, and the lots that go before it.
 
         Nothing waits of the `hurried` receivers, or with None of any.
         """
         through = tick.through
-        if through // (60 * KEPT_MINUTES) > self._through // (60 * KEPT_MINUTES) and self._ticks:
-            self._receipts.age()
+        self._receipts.age(through)
         if through <= self._through:  # its clock has stepped back, so no wait would end
-            hurried, self._passed = None, []
+            hurried, self._passed, self._deferred = None, [], []
         self._through, self._ticks = through, self._ticks + 1
         self._passed = [lot for lot in self._passed if through < lot.due + WAIT_S + _HALF_TICK_S]
-        if not (self._waiting or np.any(self._receivers["watched_until"] > self._ticks)):
-            return batch, None
+        is_watching = np.any(self._receivers["watched_until"] > self._ticks)
+        if not (self._waiting or self._deferred or is_watching):
+            return batch, []
         self._make_room(batch.receptions, batch.uptimes)
         watched = self._receivers["watched_until"] > self._ticks
         copies, others = _parted(batch.receptions, watched)
-        self._match(new := _lot_of(copies, tick))
+        self._match(new := _lot_of(copies, tick, is_slow=self._ticks < self._slow_until))
         waits = self._who_waits(watched & (not self._is_due(new)), hurried)
         overdue = self._release(waits)
         new.copies, prompt = _parted(new.copies, waits)
         self._waiting += [new] * bool(len(new.copies))
-        self._passed += [_Lot(prompt, new.due)] * bool(len(prompt))
+        overdue += self._defer()
+        self._passed += [Lot(prompt, new.due)] * bool(len(prompt))
         uptimes = batch.uptimes.compress(~waits[batch.uptimes["receiver"]])
         return batch._replace(receptions=join([prompt, others]), uptimes=uptimes), overdue
 
     def sift_backlog(self, parts: list[Array]) -> list[Array]:
         """What is left of receptions that `sift` has passed, in the order that it did."""
         self._make_room(*parts)
-        self._receipts.unshelve(max(each["server_time"].max(initial=0.0) for each in parts))
+        self._receipts.unshelve(parts)
         left = []
         for copies, (ranks, _, sooner) in zip(parts, self._receipts.match(parts), strict=True):
             DROPPED.inc(_note_dropped(copies, dropped := (ranks > 0) & ~sooner, self._receivers))
@@ -142,12 +139,13 @@ class Spares:
         self._make_room(uptimes)
         return np.asarray(self._receivers["dropped"][uptimes["receiver"]])
 
-    def _match(self, new: _Lot) -> None:
+    def _match(self, new: Lot) -> None:
         """A copy that was read before the recorded one stays, since it has the first time.
 
         And a node that is well leaves no live copy to a log that the shards may put off.
         """
-        lots, rank = [*self._passed, *self._waiting, new], SECOND if self.is_well else UNWELL
+        lots = [*self._passed, *self._deferred, *self._waiting, new]
+        rank = SECOND if self.is_well else UNWELL
         found = self._receipts.match([lot.copies for lot in lots])
         for place, (lot, matches) in enumerate(zip(lots, found, strict=True)):
             if self._through < lot.due + _HALF_TICK_S:
@@ -159,7 +157,7 @@ class Spares:
 
     def _who_waits(self, may: Array, hurried: Array | None) -> Array:
         """By receiver. A late connection waits for the rest of a run, whatever the other's rank."""
-        for lot in filter(self._is_due, self._waiting):
+        for lot in filter(self._is_due, [*self._deferred, *self._waiting]):
             self._note_missed(lot.copies)
         known = self._receivers
         is_spare = known["missed"] < known["proved"] + FORGIVEN_S
@@ -167,20 +165,32 @@ class Spares:
         waits[slice(None) if hurried is None else hurried[hurried < len(waits)]] = False
         return np.asarray(waits)
 
-    def _release(self, waits: Array) -> Overdue | None:
+    def _release(self, waits: Array) -> list[Lot]:
         """All that is due, and all of the receivers that wait no more, or it would be overtaken."""
+        self._passed += filter(self._is_due, self._deferred)
+        self._deferred = [lot for lot in self._deferred if not self._is_due(lot)]
         parts = []
         for lot in self._waiting:
             lot.copies, copies = _parted(lot.copies, waits & (not self._is_due(lot)))
-            parts += [_Lot(copies, lot.due, lot.hold_at)] * bool(len(copies))
+            parts += [Lot(copies, lot.due, lot.hold_at)] * bool(len(copies))
         self._waiting = [lot for lot in self._waiting if len(lot.copies)]
         if not parts:
-            return None
+            return []
         self._passed += parts
         self._note_missed(copies := join([lot.copies for lot in parts]))
-        return Overdue(copies, parts[0].hold_at)
+        return [Lot(copies, self._through, parts[0].hold_at)]
 
-    def _is_due(self, lot: _Lot) -> bool:
+    def _defer(self) -> list[Lot]:
+        """What is not yet due, and may stay in memory no longer."""
+        parts = [lot for lot in self._waiting if lot.hold_at < self._through + _HALF_TICK_S]
+        if not parts:
+            return []
+        del self._waiting[: len(parts)]
+        whole = Lot(join([lot.copies for lot in parts]), parts[0].due, parts[0].hold_at)
+        self._deferred.append(whole)
+        return [whole]
+
+    def _is_due(self, lot: Lot) -> bool:
         return lot.due < self._through + _HALF_TICK_S
 
     def _note_missed(self, copies: Array) -> None:
@@ -200,13 +210,15 @@ def warm() -> None:
     spares.sift_backlog([copies])
 
 
-def _lot_of(copies: Array, tick: Tick) -> _Lot:
+def _lot_of(copies: Array, tick: Tick, *, is_slow: bool) -> Lot:
     def last_end_by(time: float) -> float:
         return (time + _HALF_TICK_S) // tick.every_s * tick.every_s
 
     hold_at = tick.unread_from + IN_MEMORY_S
     own_end = last_end_by(tick.through - 2 * _HALF_TICK_S) + tick.every_s
-    return _Lot(copies, last_end_by(min(own_end + WAIT_S, hold_at)), hold_at)
+    # On the disk it may sit out only the entry of that tick, or newer copies could overtake it.
+    due = min(own_end + (LONG_WAIT_S if is_slow else WAIT_S), hold_at + is_slow * tick.every_s)
+    return Lot(copies, last_end_by(due), hold_at)
 
 
 def _parted(copies: Array, chosen: Array) -> tuple[Array, Array]:
