@@ -1,8 +1,9 @@
 import numpy as np
-from skywatch.live.ingest.recording.deduplication import LONGEST_WAIT_S
 
 from skywatch.core.engine.engine import Engine
 from skywatch.core.intake.records import TICK_S, empty_batch
+from skywatch.live.ingest import stance
+from skywatch.live.ingest.recording.spares import LONG_WAIT_S
 from tests.core.engine.stage import T0, Stage, cruise
 
 
@@ -21,7 +22,7 @@ def test_a_copy_that_came_in_time_prevents_lost_though_it_waited_for_a_receipt()
     for t in (0.0, 0.5, 10.35):
         stage.send(t, cruise(t), cruise(t), [0])
     *before, (_, last) = [each for each in stage.batches() if len(each[1].receptions)]
-    came = last.receptions["server_time"][0] + LONGEST_WAIT_S - TICK_S
+    came = last.receptions["server_time"][0] + stance.TICK_S + LONG_WAIT_S - TICK_S
     silence = [(now, empty_batch()) for now in np.arange(T0 + 2, came, 0.05)]
     engine, ticks = Engine(), [*before, *silence, (came, last), (came + 10.2, empty_batch())]
     told = [now for now, batch in ticks if len(engine.tick(batch, stage.model, now, now)[0].lost)]

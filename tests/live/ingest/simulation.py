@@ -415,4 +415,6 @@ def simulate(scenario, seed, folder):
         mock.patch("os.fsync", lambda _: None),
     ):
         virtual_time.run(main(), seed)
+    for reserve in folder.rglob("reserve"):  # a sweep of seeds would leave gigabytes of them
+        reserve.unlink()
     return cluster

@@ -21,7 +21,7 @@ from skywatch.core.engine.sequencing.records import GONE
 LOST_S: Final = 10.0
 LEEWAY_S: Final = 1.5
 """In doubt, silence counts from up to this much later. `lost` then still comes within 12 s."""
-ON_ITS_WAY_S: Final = 0.6
+ON_ITS_WAY_S: Final = 0.8
 """A copy that came in time to end a silence may reach the engine this much later, unannounced. It
 may have waited for another node's receipt, or its log may have been passed over."""
 
