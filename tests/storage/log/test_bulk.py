@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from skywatch.storage.log import Store
+from skywatch.storage.log.bus import BULK
 from tests.storage.log.fake import FakeLane, now, simulate
 
 ENTRY = bytes(100_000)
@@ -90,6 +91,36 @@ async def test_an_answer_comes_from_the_answerers_own_server_while_it_runs(serve
         servers.kill("b")
         assert await ask_until_answered(asker) == ENTRY
         answering.cancel()
+
+
+@pytest.mark.cluster
+async def test_bulk_comes_once_from_the_senders_own_server_and_from_the_next_once_that_dies(
+    servers,
+):
+    async def arrives(sender, inbox, data):
+        await sender.bus.publish(f"samples{BULK}", data)
+        await asyncio.sleep(0.2)
+        return [message.data for message in inbox.drain()].count(data)
+
+    await servers.healthy()
+    async with (
+        Store.connect(servers.access, "a") as reader,
+        Store.connect(servers.access, "b") as sender,
+        reader.bus.subscribe(f"samples{BULK}") as inbox,
+        asyncio.timeout(60),
+    ):
+        while not (sender.links.is_calm and await arrives(sender, inbox, b"first")):
+            await asyncio.sleep(0.1)
+        clients = {name: link.client for name, link in reader.links.all.items()}
+        before = {name: client.bytes_read for name, client in clients.items()}
+        await sender.bus.publish(f"samples{BULK}", ENTRY)
+        assert (await anext(inbox)).data == ENTRY
+        await asyncio.sleep(0.2)
+        read = {name: client.bytes_read - before[name] for name, client in clients.items()}
+        assert {name: size // len(ENTRY) for name, size in read.items()} == {"a": 0, "b": 1, "c": 0}
+        servers.kill("b")
+        while not await arrives(sender, inbox, b"after"):
+            pass
 
 
 def count_downloads(monkeypatch):

@@ -26,7 +26,7 @@ from skywatch.core.model.sites import Sites
 from skywatch.formats.samples import PackedTraining, bytes_in
 from skywatch.migrations import training as earlier_training
 from skywatch.storage.log import Bus, Inbox
-from skywatch.storage.log.bus import MESSAGE_BYTES
+from skywatch.storage.log.bus import BULK, MESSAGE_BYTES
 
 FOR_CALIBRATOR: Final = "training.calibrator"
 FOR_LEARNER: Final = "training.learner"
@@ -128,7 +128,7 @@ def division_in_force(sites: Sites) -> Division:
 
 
 def subject_of(teacher: str, drawing: int, region: int) -> str:
-    return f"{teacher}.{region}" if drawing else teacher
+    return f"{teacher}.{region}{BULK}" if drawing else teacher
 
 
 def _parts(training: Training, lag_s: float) -> Iterator[tuple[str, Training]]:

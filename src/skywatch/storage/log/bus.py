@@ -10,6 +10,11 @@ from typing import Final, NamedTuple, Self
 MESSAGE_BYTES: Final = 8 << 20
 INBOX_MESSAGES: Final = 4096
 INBOX_BYTES: Final = 64 << 20
+BULK: Final = ".bulk"
+"""Ends a subject whose messages must not hold up others on the routes between servers.
+
+Its subscribers fetch each from the sender's server, and so miss it if they cannot reach that one.
+"""
 
 
 class Message(NamedTuple):

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+import sys
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor
 from contextlib import asynccontextmanager
@@ -10,7 +11,7 @@ from functools import partial
 
 from skywatch.base.spreading import majority
 from skywatch.storage.log.access import Server
-from skywatch.storage.log.bus import Bus, Inbox, Message
+from skywatch.storage.log.bus import BULK, Bus, Inbox, Message
 from skywatch.storage.log.hedging import abandon
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.traffic import BUS_RECEIVED, BUS_SENT
@@ -85,7 +86,7 @@ class NatsBus(Bus):
     ) -> None:
         for link in self._links.usable(apart=redundant)[: 1 + redundant]:
             BUS_SENT.count(len(data), _topic(subject))
-            await link.publish(subject, data, reply)
+            await link.publish(link.own(subject), data, reply)
 
     async def request(
         self, subject: str, data: bytes, timeout_s: float, at: str = "", *, insist: bool = False
@@ -146,7 +147,8 @@ class NatsBus(Bus):
                 inbox.put(Message(message.subject, message.data, message.reply))
 
         try:
-            await self._links.subscribe(deliver, subject, servers=1 + redundant)
+            servers = sys.maxsize if subject.endswith(BULK) else 1 + redundant
+            await self._links.subscribe(deliver, subject, servers)
             yield inbox
         finally:
             self._links.unsubscribe(deliver)

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 import structlog
 
 from skywatch.storage.log.access import Access, Server
+from skywatch.storage.log.bus import BULK
 from skywatch.storage.log.jetstream.chatter import BURST_BYTES, FAR_S, Chatter
 from skywatch.storage.log.jetstream.wire import Handler, Received, Wire, wire_to
 
@@ -78,6 +79,10 @@ class Link:
     @property
     def is_gone(self) -> bool:
         return self.client is None and self.unlinked >= DEAD_PROBES
+
+    def own(self, subject: str) -> str:
+        """A bulk subject has a name for each server, so that none passes it to another."""
+        return f"{subject}.{self.server.machine}" if subject.endswith(BULK) else subject
 
     async def maintain(
         self, access: Access, subjects: dict[str, Handler], changed: Callable[[], None]
@@ -154,7 +159,7 @@ class Link:
             for handler in self._subscribed.keys() - wanted.keys():
                 client.unsubscribe(self._subscribed.pop(handler))
             for handler in wanted.keys() - self._subscribed.keys():
-                self._subscribed[handler] = client.subscribe(wanted[handler], handler)
+                self._subscribed[handler] = client.subscribe(self.own(wanted[handler]), handler)
 
     def _carries_a_burst(self) -> bool:
         client = self.client
