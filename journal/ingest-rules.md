@@ -176,7 +176,7 @@ sends on those that lose nothing by it. `skywatch_feeders_sent_on_total` counts 
 - A feeder that comes straight back, or stays, is not asked again until a node leaves or returns.
 - A plain connection that is stalled, or delivering a backlog, is never moved, and does not count as its receiver's other connection.
 - Of two connections to one machine, one is sent on. If both are on one node and the feeder never reads, the older is reset.
-- After a node leaves or returns, `status` waits up to 75 s for each receiver that fed twice to feed two machines again, and at any time up to 15 s for a new pair. Two connections that stay on one machine then raise an alarm.
+- After a node leaves or returns, but not after one that only lagged, `status` waits up to 75 s for each receiver that fed twice to feed two machines again, and at any time up to 15 s for a new pair. Two connections that stay on one machine then raise an alarm.
 - A node that lags on a slow machine sends on all that lose nothing by it, and asks for none for 30 s.
 - Nodes tell one another how each proven counter stands to the cluster's clock. So a feeder that moves
   while it is behind is still dated rightly, if any node has had a prompt frame from it in the last two minutes.

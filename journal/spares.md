@@ -52,3 +52,15 @@ Large clusters now tick every 0.4 s, and never 0.6. That is half as many message
 
 A returning node is sent ten minutes of receipts within seconds. They went into one hash table of up to 540 MB, which stopped the node each time that it doubled, and took no more than 8 million. A full node needs 7.5 million.
 Old receipts now lie on a shelf as they came, and enter the table only when the backlog gets to their time.
+
+That was not what held up the repair of the whole `world` (b1414d02, a cut of five minutes). In the first 100 s after it, the returned nodes dropped almost nothing, of their backlogs or of their live copies. After 200 s, 570 million of 677 were left.
+We read the causes from the code, and staged the first three with answers that take 1.5 s.
+
+| cause | cure |
+| --- | --- |
+| A delivery of up to 1 MB had 1.1 s to be answered. Over full links it was sent again and again, and the next never was. | It has 5 s. |
+| New receipts queued behind the old, so a returned node recorded every live copy too. | Each new delivery goes at once, by itself. |
+| The node recorded its backlog while the receipts for it were on their way. | A backlog waits for the receipts that a node says it still owes, for as long as they keep coming. |
+| A copy that was read 0.1 s before the recorded one is kept. A busy survivor's sweeps end later than an idle node's, and any flush between their reads is such a copy too. | A node that is not well reads 50 ms early, and a difference counts from 0.15 s. The share of these copies was not measured. |
+
+A backlog's copy costs 150 ns to hold, 20 bytes of disk with the spare file, and 90 ns to read back and drop. The node must hold them all, since it cannot know what the others got.

@@ -16,7 +16,7 @@ class Network:
         self._spooling, self._machines, self._stubborn = spooling, machines, stubborn
         self._peers = [Peers(index, machines[index]) for index in range(nodes)]
 
-    def run(self, seconds, full=(), slow=(), silent=(), idle=()):
+    def run(self, seconds, full=(), slow=(), silent=(), idle=(), lagging=()):
         for _ in range(seconds):
             own = [
                 [(row, each) for each, (row, at) in enumerate(self.places) if at == index]
@@ -26,9 +26,10 @@ class Network:
             sending = [each[~np.isin(each, idle)] for each in rows]
             reports = [
                 Report(
-                    *(index, True, None if index in full else len(each)),
+                    *(index, True, None if index in (*full, *lagging) else len(each)),
                     *(as_bits(sending[index]), None, None, (), as_bits(rows[index])),
                     self._machines[index],
+                    only_lags=index in lagging,
                 )
                 for index, each in enumerate(own)
                 if index not in silent
@@ -58,6 +59,18 @@ def test_a_receivers_two_connections_end_on_two_nodes_and_never_move_together():
     assert max(network.run(30)) <= 450
     assert sum(count > 1 for count in Counter(map(tuple, network.places)).values()) == 0
     assert all(len(rows) == len(set(rows)) for rows in network.moves)
+
+
+@pytest.mark.parametrize(("trouble", "waits"), [("lagging", False), ("full", True)])
+def test_a_peer_that_only_lags_makes_no_node_wait_for_feeders_to_dial_again(trouble, waits):
+    network = Network([(7, 0), (7, 1)], spooling=())
+    network.run(80)
+    del network.places[1]
+    network.run(5)
+    assert not network._peers[0].is_parting
+    network.run(5, **{trouble: [2]})
+    network.run(2)
+    assert network._peers[0].is_parting == waits
 
 
 @pytest.mark.parametrize(("stubborn", "seconds"), [(False, 3), (True, 15)])

@@ -27,7 +27,7 @@ from skywatch.live.ingest.recording import parcels as recording
 from skywatch.live.ingest.recording.receipts import FIRST, KEPT_MINUTES, receipts_for
 from skywatch.live.ingest.recording.recorder import Outlet, Recorder
 from skywatch.live.ingest.recording.spares import Spares, Tick
-from tests.storage.log.fake import MACHINES, now, simulate
+from tests.storage.log.fake import MACHINES, FakeBus, now, simulate
 
 RECEIVERS, PER_S, TICK_S, START = 12, 120, 0.2, 1200.0
 NOBODY = np.zeros(0, np.int64)
@@ -145,6 +145,7 @@ class Crowd:
             batch = Batch(copies, np.array([(*span, row) for row in fed[index]], UPTIME))
             recorder.spares.is_well = recorder.ticks_behind < 3 and not recorder.has_backlog
             through = time // TICK_S * TICK_S
+            recorder.owed_from = courier.owed_from
             tick = Tick(through, self.every_s, through - TICK_S)
             batch, lots = recorder.spares.sift(batch, tick, NOBODY)
             recorder.add(batch, through, False, lots)
@@ -286,6 +287,34 @@ def test_a_node_that_was_cut_off_drops_most_of_its_backlog(every_s, monkeypatch,
         copies = crowd.needless_copies()
         assert copies[is_its_own & (heard_s > 5) & (heard_s < 65)].mean() < most_copies
         assert copies.mean() < most_copies
+
+    simulate(scenario, 0, spread=True)
+
+
+def test_a_node_that_returns_over_full_links_drops_its_backlog_and_its_live_copies(monkeypatch):
+    """Each answer takes 1.5 s, so ten minutes of receipts would take five to come."""
+    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 50)
+
+    async def slowly(bus, *arguments, request=FakeBus.request, **named):
+        async with asyncio.timeout(arguments[2]):
+            answer = await request(bus, *arguments, **named)
+            await asyncio.sleep(1.5)
+            return answer
+
+    async def scenario(world):
+        crowd = Crowd(world, 100, 0.4)
+        crowd.delays_s = [0.0] * 3
+        await asyncio.sleep(5)
+        world.isolate("a")
+        await asyncio.sleep(60)
+        monkeypatch.setattr(FakeBus, "request", slowly)
+        world.cuts.clear()
+        await asyncio.sleep(45)
+        assert not decode_header(world.entries("receptions-0")[-1]).backlog
+        assert crowd.copies().min() == 1
+        heard_s, is_its_own = crowd.heard["server_time"] - START, crowd.heard["receiver"] % 3 != 0
+        assert crowd.copies()[is_its_own & (heard_s > 5) & (heard_s < 65)].mean() < 1.1
+        assert crowd.copies()[is_its_own & (heard_s > 75)].mean() < 1.1
 
     simulate(scenario, 0, spread=True)
 

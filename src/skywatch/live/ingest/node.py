@@ -77,6 +77,9 @@ _KNOCK_EVERY_S = 1.0
 _REGISTRY_WAIT_S = 2.0
 _REGISTRY_ASKS = 3  # the registry may have no majority while this node's log has one
 _REPORT_TICKS = 5
+_EARLY_S = 0.05
+"""By which a node that is not well reads before the others. They then get in the same tick all that
+it got, so it need keep no copy for being the first read."""
 _TIMER_S = 0.004  # more than a timer is usually off by
 
 FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
@@ -153,7 +156,7 @@ class _Ingest:
         self._jobs = Jobs(self._note_failure)
         self._failure: BaseException | None = None
         self._told_at, self._read_errors = math.inf, 0
-        self._swept_at, self._sweep_s = uptime(), 0.0
+        self._swept_at, self._sweep_s, self._early_s = uptime(), 0.0, 0.0
         self._read_all_at = 0.0  # the last tick at which no feed was resting
         (unknown := self._batcher.unknown).load(node.data_dir)
         unknown.now = node.now()
@@ -200,7 +203,8 @@ class _Ingest:
 
     async def _tick_until_ended(self, reports: Inbox) -> None:
         while self._stance.ending.phase is not Phase.ENDED:
-            lead_s = min(1.5 * self._sweep_s, TICK_S / 2) + _TIMER_S
+            self._early_s += 0.1 * (_EARLY_S * (not self._spares.is_well) - self._early_s)
+            lead_s = min(1.5 * self._sweep_s, TICK_S / 2) + _TIMER_S + self._early_s
             await asyncio.sleep(TICK_S - (self._node.now() + lead_s) % TICK_S + 0.001)
             if self._read_errors < _READ_TRIES:
                 with self._outliving_errors():
@@ -401,6 +405,7 @@ class _Ingest:
         self._recorder.shards = layout.shards
         self._recorder.every_s = layout.tick_s  # all logs must change together
         self._recorder.pace = self._headroom.pace(layout.shards, through - layout.tick_s)
+        self._recorder.owed_from = self._courier.owed_from
         batch = self._batcher.cut(sweep, now)
         records = self._node.store.bus.connected and self._recorder.ticks_behind <= SLOW_TICKS
         (awaited := self._awaited).note_sweep(sweep, batch, records=records)

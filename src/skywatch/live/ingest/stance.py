@@ -118,6 +118,7 @@ class Health(NamedTuple):
     has_room: bool  # and has been well for so long that it wants its share of them
     slow: bool  # its log lags, and its machine is much slower than the others
     steady_ticks: int  # for how long it has run and kept up without a break
+    only_lags: bool = False  # if it has no room, that has cost it no feeder
 
 
 class Orders(NamedTuple):
@@ -139,6 +140,7 @@ def step(stance: Stance, signs: Signs) -> tuple[Stance, Orders]:
     stance = stance._replace(doors=Doors.NEITHER if refuses else _acceptors(stance, signs))
     prompt = stance.is_prompt
     is_well = stance.doors is not Doors.NEITHER and prompt and not signs.is_slow
+    is_undisturbed = stance.tick - max(stance.thawed, stance.had_no_majority) > STEADY_TICKS
     return stance, Orders(
         stance.doors,
         _leavers(stance, signs, refuses=refuses),
@@ -150,6 +152,7 @@ def step(stance: Stance, signs: Signs) -> tuple[Stance, Orders]:
             has_room=is_well and stance.tick - stance.was_unfit >= RESTING_TICKS,
             slow=signs.is_slow and not prompt,
             steady_ticks=stance.tick - max(stance.lagged, stance.thawed),
+            only_lags=stance.doors is Doors.BOTH and not signs.is_slow and is_undisturbed,
         ),
         hurries=stance.is_stopping and not was_stopping,
         holds_all=signs.remains.has_failed and stance.ending.phase is Phase.SAVING,

@@ -1,10 +1,12 @@
 """Takes each receipt to the node that has its receiver's other connection.
 
-They are kept for a node that does not answer, so that it can drop its backlog when it returns.
+Those that get no answer are kept, so that a node can drop its backlog when it returns. New ones do
+not queue behind them, or it would meanwhile record every live copy too.
 """
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 from collections.abc import Callable
 from typing import Final, NamedTuple
@@ -32,6 +34,8 @@ _SUBJECTS: Final = {RECEIPT: "dated-receipts.{}", UNDATED_RECEIPT: "receipts.{}"
 _FORMAT: Final = "receipts/1"
 _SPAN_S, _MOST_AT_ONCE = 3.0, 32_000  # of one delivery
 _ANSWER_S: Final = 1.0
+_PATIENCE_S: Final = 5.0  # links are full during a repair, and sending again would add to that
+_OLD_S: Final = 2.0
 _NOBODY: Final = -1
 
 
@@ -41,6 +45,11 @@ class _Delivery(NamedTuple):
     has_more: bool
 
 
+class _Debt(NamedTuple):
+    paid_until: float  # the latest server time of the old receipts that have come
+    lapses: float  # by the event loop's clock, unless more come
+
+
 class Courier:
     def __init__(
         self, bus: Bus, ingest: int, spares: Spares, machine_of: Callable[[int], str]
@@ -48,8 +57,9 @@ class Courier:
         self._bus, self._ingest, self._spares, self._machine_of = bus, ingest, spares, machine_of
         self._others: Array = np.zeros(0, np.int16)  # by receiver: the other node that it feeds
         self._unsent: dict[int, deque[tuple[float, Array]]] = {}  # by node, with when each was made
+        self._silent: set[int] = set()  # nodes, which get only knocks
         self._deliveries = asyncio.TaskGroup()
-        self._owing: set[int] = set()  # the nodes that last said that they had more
+        self._owing: dict[int, _Debt] = {}  # of the nodes that last said that they had more
         self._older: dict[int, bool] = {}  # by node: whether it knows only undated receipts
         self._heard = asyncio.Event()
 
@@ -64,11 +74,27 @@ class Courier:
         async with self._bus.subscribe(subject) as inbox:
             async for message in inbox:
                 sender, receipts, has_more = unpack(_FORMAT, message.data, _Delivery)
-                self._spares.hear(require_fields(receipts, RECEIPT))
-                (self._owing.add if has_more else self._owing.discard)(sender)
+                self._spares.hear(receipts := require_fields(receipts, RECEIPT))
+                self._note_debt(sender, receipts, has_more=has_more)
                 self._heard.set()
                 if not self._bus.slow:  # or more would come over a link that is full
                     await self._bus.publish(message.reply, b"")
+
+    def _note_debt(self, sender: int, receipts: Array, *, has_more: bool) -> None:
+        latest = float(receipts["time"].max(initial=0.0))
+        is_old = len(receipts) > 0 and latest < self._spares.through - _OLD_S
+        if not has_more:
+            self._owing.pop(sender, None)
+        elif is_old or sender not in self._owing:
+            lapses = asyncio.get_running_loop().time() + _PATIENCE_S
+            self._owing[sender] = _Debt(latest * is_old, lapses)
+
+    @property
+    def owed_from(self) -> float:
+        """Receipts may be on their way for what this node read after then."""
+        now = asyncio.get_running_loop().time()
+        debts = (each for each in self._owing.values() if now < each.lapses)
+        return min((each.paid_until for each in debts), default=math.inf)
 
     async def catch_up(self) -> None:
         """Give the receipts that were kept for this node a moment to come."""
@@ -98,33 +124,48 @@ class Courier:
         nodes = self._others[receipts["receiver"]]
         leads = (nodes > self._ingest) == (receipts["receiver"] % 2 == 1)
         receipts["rank"] = np.where(leads, FIRST, SECOND) if self._spares.is_well else UNWELL
-        now = asyncio.get_running_loop().time()
         for node in np.flatnonzero(np.bincount(nodes)).tolist():
+            self._deliveries.create_task(self._deliver(node, receipts.compress(nodes == node)))
+
+    async def _deliver(self, node: int, receipts: Array) -> None:
+        made = asyncio.get_running_loop().time()
+        if node in self._silent or not await self._hand_over(node, receipts, node in self._unsent):
+            self._silent.add(node)
             if node not in self._unsent:
                 self._unsent[node] = deque()
-                self._deliveries.create_task(self._deliver(node))
-            self._unsent[node].append((now, receipts.compress(nodes == node)))
+                self._deliveries.create_task(self._deliver_unsent(node))
+            self._unsent[node].append((made, receipts))
 
-    async def _deliver(self, node: int) -> None:
-        """After a failure, it only knocks until the node answers again."""
-        unsent, now, answers = self._unsent[node], asyncio.get_running_loop().time, True
+    async def _deliver_unsent(self, node: int) -> None:
+        unsent, now = self._unsent[node], asyncio.get_running_loop().time
         while unsent and unsent[0][0] > now() - 60 * KEPT_MINUTES:
-            parts = _oldest(unsent) if answers else []
-            delivery = _Delivery(self._ingest, join(parts, RECEIPT), len(parts) < len(unsent))
-            if answers := await self._hand_over(node, delivery):
+            if node in self._silent:
+                knock = self._deliveries.create_task(self._knock(node))
+                await asyncio.wait([knock], timeout=_ANSWER_S)
+                await asyncio.sleep(_ANSWER_S / 4 * (node in self._silent))  # it may fail at once
+                continue
+            parts = _oldest(unsent)
+            if await self._hand_over(node, join(parts), len(parts) < len(unsent)):
                 for _ in parts:
                     unsent.popleft()
+            else:
+                self._silent.add(node)
+        self._silent.discard(node)
         if self._unsent.pop(node):
             self._others[self._others == node] = _NOBODY
 
-    async def _hand_over(self, node: int, delivery: _Delivery) -> bool:
+    async def _knock(self, node: int) -> None:
+        if await self._hand_over(node, np.zeros(0, RECEIPT), has_more=True):
+            self._silent.discard(node)
+
+    async def _hand_over(self, node: int, receipts: Array, has_more: bool) -> bool:
+        """Returns whether the node answered."""
         kind = UNDATED_RECEIPT if self._older[node] else RECEIPT
-        data = pack(_FORMAT, delivery._replace(receipts=require_fields(delivery.receipts, kind)))
-        subject, wait_s = _SUBJECTS[kind].format(node), _ANSWER_S + self._bus.round_trip_s
+        data = pack(_FORMAT, _Delivery(self._ingest, require_fields(receipts, kind), has_more))
+        subject, wait_s = _SUBJECTS[kind].format(node), _PATIENCE_S + self._bus.round_trip_s
         try:
             await self._bus.request(subject, data, wait_s, at=self._machine_of(node))
         except TimeoutError:
-            await asyncio.sleep(_ANSWER_S / 4)  # a lost data centre times out at once
             return False
         return True
 

@@ -74,6 +74,7 @@ class Gossip:
             health.steady_ticks,
             hearing,
             now,
+            health.only_lags,
         )
 
     def sending_at(self, time: float) -> dict[Connection, bool]:

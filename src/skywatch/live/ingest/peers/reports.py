@@ -51,6 +51,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     steady_ticks: int = 2**31  # it has run and kept up for this long; an older node does not say
     hearing: Array | None = None  # a bit for each that sent live ADS-B since the last report
     time: float | None = None  # at which it was made; an older node does not say
+    only_lags: bool = False  # if it wants no more feeders, it has lost none by that
 
 
 def encode_report(report: Report) -> bytes:
@@ -87,9 +88,10 @@ class Peers:
     def __init__(self, ingest: int, domain: str = "") -> None:
         self._ingest = ingest
         self.domain = domain  # its machine, or its data centre if the cluster can lose one
-        self._count = self._changed = 0
+        self._count = self._changed = self._disturbed = 0
         self._heard: dict[int, tuple[int, Report]] = {}
         self._feeders: dict[int, int] = {}  # of the others that take feeders
+        self._settled: set[int] = set()  # those, and the ones that have since only lagged
         self._asked: set[int] = set()
         self._refuges: set[int] = set()  # the nodes on other machines that are well
         self.pairs = Pairs()
@@ -112,7 +114,10 @@ class Peers:
         if feeders.keys() != self._feeders.keys():
             self._changed = self._count
             self._asked.clear()
-        self._feeders = feeders
+        lagging = {i for i in self._settled if i in self._heard and self._heard[i][1].only_lags}
+        if (settled := {*feeders, *lagging}) != self._settled:
+            self._disturbed = self._count
+        self._feeders, self._settled = feeders, settled
         others = self._reports(here=False)
         self._refuges = {each.ingest for each in others if each.is_well or each.ingest in feeders}
 
@@ -161,7 +166,7 @@ class Peers:
         elsewhere = np.bincount(self._attached(here=False))
         beside = [_listed_in(r.connected) for r in self._reports(here=True)]
         doubled = np.flatnonzero(np.bincount(np.concatenate([sending, *beside])) > 1)
-        self.pairs.note(here, elsewhere, sending, doubled, self._count - self._changed)
+        self.pairs.note(here, elsewhere, sending, doubled, self._count - self._disturbed)
         paired: set[tuple[int, object]] = {connections[at] for at in np.flatnonzero(here[own] > 1)}
         self.pairs.put_off(np.array([row for row, _ in paired - self._paired], np.int64))
         self._paired = paired

@@ -119,6 +119,7 @@ class Parcels:
         self.shards = 1
         self.spares = Spares()
         self.pace = 1.0  # of a backlog, as far as the shards have time for it
+        self.owed_from = math.inf  # a backlog from after then waits for receipts that are coming
         self.holds_all = False  # without giving the log a moment to take it
         self.disk_refuses = False
         self.disk_room = PARTING_BYTES  # as last seen while any parcel was held
@@ -353,7 +354,8 @@ class Parcels:
         )
         for number, parcel in self._waiting.items():
             is_fresh, has_room = parcel.is_fresh(through), self._room > 0
-            if parcel.is_due(through) and (is_fresh or (has_room and number < self._sifting_from)):
+            is_ripe = number < self._sifting_from and parcel.time < self.owed_from
+            if parcel.is_due(through) and (is_fresh or (has_room and is_ripe)):
                 chosen[number] = parcel
                 self._room -= 0 if is_fresh else parcel.cost
         return Plan(through, chosen, dict(self._waiting), self._next)
@@ -398,7 +400,9 @@ class Parcels:
         left = sum(each.count for each in old.values() if each.sifted)
         room = left + SIFTED_RECEPTIONS * (left < SIFTED_RECEPTIONS)
         for number, parcel in old.items():
-            if room <= 0:
+            if parcel.time >= self.owed_from:
+                self._sifting_from = number
+            if room <= 0 or parcel.time >= self.owed_from:
                 break
             chosen[number], room = parcel, room - parcel.count
         return chosen
@@ -409,7 +413,8 @@ class Parcels:
         before = [batch.receptions for batch in batches.values()]
         after = self.spares.sift_backlog(before)
         if 4 * sum(map(len, after)) < 3 * sum(map(len, before)) and len(batches) < len(old):
-            self._sifting_from = min((n for n in batches if not old[n].sifted), default=math.inf)
+            new = [number for number in batches if not old[number].sifted]
+            self._sifting_from = min([self._sifting_from, *new])
         for (number, batch), receptions in zip(batches.items(), after, strict=True):
             old[number].keep_only(batch._replace(receptions=receptions))
 

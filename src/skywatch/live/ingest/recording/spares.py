@@ -78,7 +78,7 @@ class Spares:
         self._deferred: list[Lot] = []  # handed over for the disk, and not yet due
         self._waiting: list[Lot] = []  # a connection's copies are in the order of these three lists
         self._slow_until = 0  # in ticks
-        self._through, self._ticks = 0.0, 0
+        self.through, self._ticks = 0.0, 0
 
     @property
     def has_receipts(self) -> bool:
@@ -90,9 +90,9 @@ class Spares:
         return np.asarray(self._receivers["missed"])
 
     def hear(self, receipts: Array) -> None:
-        self._receipts.add(receipts, self._through)
+        self._receipts.add(receipts, self.through)
         awaited = receipts["time"][receipts["rank"] > UNWELL].max(initial=-math.inf)
-        if WAIT_S < self._through + _HALF_TICK_S - awaited < LONG_WAIT_S:
+        if WAIT_S < self.through + _HALF_TICK_S - awaited < LONG_WAIT_S:
             self._slow_until = self._ticks + WATCHED_TICKS
         self._make_room(receipts)
         self._receivers["watched_until"][receipts["receiver"]] = self._ticks + WATCHED_TICKS
@@ -104,9 +104,9 @@ class Spares:
         """
         through = tick.through
         self._receipts.age(through)
-        if through <= self._through:  # its clock has stepped back, so no wait would end
+        if through <= self.through:  # its clock has stepped back, so no wait would end
             hurried, self._passed, self._deferred = None, [], []
-        self._through, self._ticks = through, self._ticks + 1
+        self.through, self._ticks = through, self._ticks + 1
         self._passed = [lot for lot in self._passed if through < lot.due + WAIT_S + _HALF_TICK_S]
         is_watching = np.any(self._receivers["watched_until"] > self._ticks)
         if not (self._waiting or self._deferred or is_watching):
@@ -148,7 +148,7 @@ class Spares:
         rank = SECOND if self.is_well else UNWELL
         found = self._receipts.match([lot.copies for lot in lots])
         for place, (lot, matches) in enumerate(zip(lots, found, strict=True)):
-            if self._through < lot.due + _HALF_TICK_S:
+            if self.through < lot.due + _HALF_TICK_S:
                 _note_matches(lot.copies, matches, rank, self._ticks, self._receivers)
             if (dropped := (matches.ranks >= rank) & ~matches.sooner).any():
                 if place >= len(self._passed):
@@ -178,11 +178,11 @@ class Spares:
             return []
         self._passed += parts
         self._note_missed(copies := join([lot.copies for lot in parts]))
-        return [Lot(copies, self._through, parts[0].hold_at)]
+        return [Lot(copies, self.through, parts[0].hold_at)]
 
     def _defer(self) -> list[Lot]:
         """What is not yet due, and may stay in memory no longer."""
-        parts = [lot for lot in self._waiting if lot.hold_at < self._through + _HALF_TICK_S]
+        parts = [lot for lot in self._waiting if lot.hold_at < self.through + _HALF_TICK_S]
         if not parts:
             return []
         del self._waiting[: len(parts)]
@@ -191,7 +191,7 @@ class Spares:
         return [whole]
 
     def _is_due(self, lot: Lot) -> bool:
-        return lot.due < self._through + _HALF_TICK_S
+        return lot.due < self.through + _HALF_TICK_S
 
     def _note_missed(self, copies: Array) -> None:
         self._receivers["missed"][copies["receiver"]] = copies["server_time"]
