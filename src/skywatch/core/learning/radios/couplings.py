@@ -16,6 +16,7 @@ from typing import Final
 
 import numpy as np
 
+from skywatch.base.cache import LINE, prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.engine.sequencing.records import bit_of
 from skywatch.core.intake.clock import clock_seconds
@@ -100,6 +101,8 @@ COUNTER: Final = np.dtype(
     ],
     align=True,
 )
+_MESSAGE_REACH, _COUNTER_REACH = _MESSAGE.itemsize + LINE - 1, COUNTER.itemsize + LINE - 1
+_AHEAD: Final = 6  # copies, whose rows are being fetched
 
 
 def new_counters(radios: Array) -> Array:
@@ -157,7 +160,8 @@ def _note(
     borne: Array,
 ) -> int:
     count = 0
-    for copy in copies:
+    for row, copy in enumerate(copies):
+        _fetch(copies[min(row + _AHEAD, len(copies) - 1)], counters, radios, messages)
         if copy.flags & HEARSAY:
             continue
         aircraft, seen, radio = copy.head & 0xFFFFFF, copy.server_time, radios[copy.receiver]
@@ -184,9 +188,26 @@ def _note(
 
 
 @inner
+def _fetch(copy: Record, counters: Array, radios: Array, messages: Array) -> None:
+    prefetch(_row_of(messages, _key_of(copy)), 0, _MESSAGE_REACH)
+    prefetch(counters[copy.receiver], 0, _COUNTER_REACH)
+    prefetch(radios[copy.receiver], 0, 2 * LINE)
+
+
+@inner
+def _key_of(copy: Record) -> int:
+    return hash_of(int(np.int64(copy.head)), int(np.int64(copy.body)))
+
+
+@inner
+def _row_of(messages: Array, key: int) -> Record:
+    return messages[key >> 32 & len(messages) - 1]
+
+
+@inner
 def _message_of(messages: Array, copy: Record) -> Record:
-    key = hash_of(int(np.int64(copy.head)), int(np.int64(copy.body)))
-    message = messages[key >> 32 & len(messages) - 1]
+    key = _key_of(copy)
+    message = _row_of(messages, key)
     if message.key != key or copy.server_time > message.seen + _REMEMBERED_S:
         message.key, message.hearers, message.uncounted = key, 0, math.inf
         message.seen = message.sent = message.boldest = copy.server_time
