@@ -39,6 +39,8 @@ _TAILS: Final = 20.0  # each 5% of outliers adds the noise's variance again
 _LEAST_PER_S, _MOST_PER_S = 2.5, 10.0
 """Copies wanted from each receiver. The more share its messages, the less rests on its clock."""
 _PER_S_AMONG_ONE: Final = 120.0
+_LARGE: Final = 8000
+"""Among more receivers, a clock is also sampled only as far as the engine uses its copies."""
 _NEW_S, _NEW_BOOST = 12.0, 1.6  # for the delays, which are learned from a fifth as many
 
 
@@ -60,7 +62,7 @@ def age(tracks: Array, now: float, elapsed_s: float, sampled_s: float, due: Arra
         if track.island and _has_lapsed(track, now):
             track.island, track.due = 0, now
         if sampled_s > 0.0:
-            _set_share(track, sampled_s)
+            _set_share(track, sampled_s, len(tracks) > _LARGE)
         track.tries = 0
         sound = track.island and is_fresh(track, now) and track.noise_m2 < USUAL_NOISE_M**2
         needy = track.borders or not sound
@@ -78,11 +80,11 @@ def _has_lapsed(track: Record, now: float) -> bool:
 
 
 @inner
-def _set_share(track: Record, sampled_s: float) -> None:
+def _set_share(track: Record, sampled_s: float, is_large: bool) -> None:
     track.sampled_s += sampled_s * (track.prompted > 0)
     company = max(track.company, 1.0)
     usual = min(max(_PER_S_AMONG_ONE / company, _LEAST_PER_S), _MOST_PER_S)
-    used = min(MAX_RANGES / company, 1.0)  # of its copies, by the engine
+    used = min(MAX_RANGES / company, 1.0) if is_large else 1.0
     per_s = usual * _NEW_BOOST if track.sampled_s < _NEW_S else max(usual * used, _LEAST_PER_S)
     wanted = per_s * sampled_s
     change = math.sqrt((wanted + 1.0) / (track.prompted + 1.0))
