@@ -22,11 +22,13 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.sequencing.ordering import LONGEST_HOLD_S
 from skywatch.core.model import model as model_module
 from skywatch.core.model.model import ENGINE_VERSION
+from skywatch.formats.receptions import slice_of
 from skywatch.history.archive.past import History
 from skywatch.history.models.parts import Models
 from skywatch.history.replay.choosing import sample
 from skywatch.history.replay.running import replay
 from skywatch.live.scoring import checkpoints, recovery
+from skywatch.live.scoring import inputs as inputs_module
 from skywatch.live.scoring import standby as standby_module
 from skywatch.live.scoring import state as state_module
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS
@@ -129,6 +131,28 @@ def test_a_calm_shard_ticks_just_behind_the_clock(calm):
     assert not any(tick.partial for tick in ticks)
     assert len({tick.calibration for tick in ticks}) > 30
     assert not calm.warnings
+
+
+def test_entries_that_wait_packed_are_judged_like_any_others(calm, monkeypatch):
+    def counting(*arguments):
+        packed.append(slice_of(*arguments))
+        return packed[-1]
+
+    async def scenario(world):
+        cluster = Cluster(world)
+        await asyncio.sleep(15)
+        with scorers_down(cluster):
+            await asyncio.sleep(10)
+        await cluster.settle()
+        check_promises(cluster)
+        await check_replay(cluster)
+        return cluster
+
+    packed = []
+    monkeypatch.setattr(inputs_module, "MOST_UNPACKED", 50)
+    monkeypatch.setattr(inputs_module, "slice_of", counting)
+    assert first_verdicts(simulate(scenario, 0)) == first_verdicts(calm)
+    assert len(packed) > 100
 
 
 @pytest.mark.parametrize("seed", SEEDS)

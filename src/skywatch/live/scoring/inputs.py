@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Final
 
 from skywatch.cluster.logs import Shard
-from skywatch.core.intake.records import BACKLOG
-from skywatch.formats.receptions import decode_batch, decode_header
+from skywatch.core.intake.records import BACKLOG, empty_batch
+from skywatch.formats.receptions import decode_batch, decode_header, slice_of
 from skywatch.formats.tick import Consumed, Progress
 from skywatch.live.ingest.for_scorers.slices import (
     decode_watermark,
@@ -17,6 +17,8 @@ from skywatch.live.ingest.for_scorers.slices import (
 from skywatch.live.scoring.pacer import BEHIND_S, Pacer, Slice, TickInput
 from skywatch.storage.log import Store
 
+MOST_UNPACKED: Final = 300_000
+"""Receptions of one log. More wait as they came, in a fifth of the memory."""
 _GRACE_POLL_S: Final = 0.05
 
 
@@ -62,7 +64,7 @@ class Inputs:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_GRACE_POLL_S if self.pacer.is_waiting else None):
                     await self._arrival()
-        return due
+        return due._replace(slices=[*map(self._unpacked, due.slices)])
 
     def advance(self, now: float, consumed: Mapping[int, Consumed]) -> None:
         """Move past the input of a tick that is committed, or that would change nothing."""
@@ -79,7 +81,13 @@ class Inputs:
                 await self._arrival()
         self.pacer.follow(now, consumed)
         self._taken.set()
-        return slices
+        return [*map(self._unpacked, slices)]
+
+    def _unpacked(self, piece: Slice) -> Slice:
+        if not piece.packed:
+            return piece
+        batch = decode_batch(piece.packed, self._shard.index, self._shard.count)
+        return piece._replace(batch=batch, packed=b"", packed_receptions=0)
 
     async def _arrival(self) -> None:
         for follower in self._followers.values():
@@ -94,6 +102,11 @@ class Inputs:
         async with contextlib.aclosing(entries):
             async for entry in entries:
                 piece = read_slice(entry.number, entry.data, shard)
+                if self.pacer.waiting_receptions(ingest) > MOST_UNPACKED:
+                    packed, size = slice_of(entry.data, shard.index, shard.count), piece.size
+                    piece = piece._replace(
+                        batch=empty_batch(), packed=packed, packed_receptions=size
+                    )
                 self.pacer.offer(ingest, piece, self._uptime_s())
                 self._arrived.set()
                 while not self.pacer.has_room(ingest):

@@ -59,6 +59,12 @@ class Slice(NamedTuple):
     arrived_s: float = 0.0  # the uptime at which the pacer was given it
     mostly_live: bool = False  # so putting it off would make more verdicts late than it spared
     oldest: float = math.inf  # when the first of its receptions was read
+    packed: bytes = b""  # in place of its `batch`, while it waits far back in a queue
+    packed_receptions: int = 0
+
+    @property
+    def size(self) -> int:
+        return len(self.batch.receptions) + self.packed_receptions
 
 
 class TickInput(NamedTuple):
@@ -89,7 +95,7 @@ class _Log:
 
     @property
     def waiting_s(self) -> float:
-        heard = [each for each in self.waiting if len(each.batch.receptions)]
+        heard = [each for each in self.waiting if each.size]
         return heard[-1].through - heard[0].begins if heard else 0.0
 
     @property
@@ -181,6 +187,9 @@ class Pacer:
         too_far = bool(waiting) and waiting[-1].through > self.now + READ_AHEAD_S
         return not too_far and len(waiting) < _MOST_WAITING
 
+    def waiting_receptions(self, ingest: int) -> int:
+        return sum(each.size for each in self._logs[ingest].waiting)
+
     def offer(self, ingest: int, entry: Slice, uptime_s: float) -> None:
         self._logs[ingest].waiting.append(entry._replace(arrived_s=uptime_s))
         self._logs[ingest].idle = False
@@ -228,7 +237,7 @@ class Pacer:
                 if is_old or entry.through < self.now - BEHIND_S:
                     if budget <= 0:
                         break
-                    budget, self._backlog_at = budget - len(entry.batch.receptions), uptime_s
+                    budget, self._backlog_at = budget - entry.size, uptime_s
                 slices.append(log.take())
                 log.oldest = min(log.oldest, entry.oldest)
         consumed = {ingest: log.consumed for ingest, log in drafts.items()}
