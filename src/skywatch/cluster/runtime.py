@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
 import gc
 import signal
 
@@ -11,6 +10,7 @@ import prometheus_client
 import structlog
 import uvloop
 
+from skywatch.base.heap import give_memory_back
 from skywatch.base.log_format import configure_logging
 from skywatch.cluster.access import StoredRegistry, access_of
 from skywatch.cluster.clock import Clock
@@ -96,15 +96,11 @@ async def _end_the_start(node: Node, claim: asyncio.Task[None]) -> None:
 
 
 async def _give_memory_back() -> None:
-    """glibc keeps what is freed in mid-heap, so a node would stay the size of its worst moment.
-
-    A busy node faults most of it in again at once, so this is not done often.
-    """
-    trim = ctypes.CDLL(None).malloc_trim
+    """A busy node faults most of it in again at once, so this is not done often."""
     while True:
         for _ in range(_TRIMS_PER_COLLECTION):
             await asyncio.sleep(_TRIM_EVERY_S)
-            trim(0)
+            give_memory_back()
         gc.collect()  # it counts objects, and so may never notice a cycle that holds large arrays
 
 

@@ -4,6 +4,7 @@ One with a prelude is stored as it grows: two plain checkpoints and then entries
 after its length.
 """
 
+import secrets
 from collections.abc import Iterable, Iterator
 from typing import Any, Final, NamedTuple
 
@@ -28,6 +29,7 @@ FORMAT: Final = "checkpoint/2"
 _EARLIER: Final = ("checkpoint/1",)  # of which only the carryover can be used
 _WITH_PRELUDE: Final = b"succession/1\n"
 _LENGTH_BYTES: Final = 4
+_BYTES_32: Final = b"\xc6"  # MessagePack's mark for bytes whose length follows in 32 bits
 _LARGE: Final = {
     "aircraft": -1,
     "tracks": -1,
@@ -65,10 +67,15 @@ class _Stored(msgspec.Struct, frozen=True):
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
     """A prelude's ticks are left to `encode_sequel`."""
+    return b"".join(encode_in_pieces(checkpoint))
+
+
+def encode_in_pieces(checkpoint: Checkpoint) -> list[bytes | memoryview]:
+    """The same bytes. Copying them into fresh pages would take as long as compressing them."""
     if prelude := checkpoint.prelude:
         own = checkpoint._replace(prelude=None)
         both = own, own._replace(snapshot=prelude.rehearsal)
-        return _WITH_PRELUDE + encode_sequel(map(encode_checkpoint, both))
+        return [_WITH_PRELUDE, encode_sequel(map(encode_checkpoint, both))]
     snapshot = checkpoint.snapshot
     emptied = {name: getattr(snapshot, name)[:0] for name in (*_LARGE, "memos")}
     rest, departed = checkpoint._replace(snapshot=snapshot._replace(**emptied)), snapshot.departed
@@ -76,7 +83,16 @@ def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
     memos = pack_memos(snapshot.memos)
     tables = {name: to_planes(getattr(snapshot, name), level) for name, level in _LARGE.items()}
     stored = _Stored(snapshot.carryover, memoryview(state), memoryview(gone), memos, tables)
-    return pack(FORMAT, stored)
+    return _pack_around(stored, [memos.pieces, *(each.pieces for each in tables.values())])
+
+
+def _pack_around(stored: _Stored, lists: list[list[Any]]) -> list[bytes | memoryview]:
+    """Packs it with a gap for each of the bytes in these lists, which it holds in this order."""
+    gap, fillings = secrets.token_bytes(16), [each for pieces in lists for each in pieces]
+    for pieces in lists:
+        pieces[:] = [msgspec.Raw(_BYTES_32 + len(each).to_bytes(4) + gap) for each in pieces]
+    pairs = zip(pack(FORMAT, stored).split(gap), [*fillings, b""], strict=True)
+    return [piece for pair in pairs for piece in pair]
 
 
 def encode_sequel(entries: Iterable[bytes]) -> bytes:

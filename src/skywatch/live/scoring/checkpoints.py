@@ -14,9 +14,15 @@ from typing import Final
 import msgspec
 
 from skywatch.base.errors import FormatError
+from skywatch.base.heap import give_memory_back
 from skywatch.base.private import sync
 from skywatch.cluster.logs import Shard
-from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint, encode_checkpoint
+from skywatch.formats.checkpoint import (
+    Checkpoint,
+    decode_checkpoint,
+    encode_checkpoint,
+    encode_in_pieces,
+)
 from skywatch.formats.tick import Bookmark, decode_progress
 from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.state import ShardState
@@ -60,7 +66,7 @@ def _read_local(folder: Path, after: int, last: int) -> Checkpoint | None:
     return decode_checkpoint(entry) if zlib.crc32(entry) == checksum else None
 
 
-def write_local(folder: Path, *pieces: bytes) -> None:
+def write_local(folder: Path, *pieces: bytes | memoryview) -> None:
     draft = folder / f"{LOCAL_FILE}.new"
     with suppress(OSError):  # a full disk
         with draft.open("wb") as file:
@@ -70,8 +76,10 @@ def write_local(folder: Path, *pieces: bytes) -> None:
 
 
 def _save_local(folder: Path, checkpoint: Checkpoint) -> None:
-    entry = encode_checkpoint(checkpoint)
-    write_local(folder, LOCAL_HEADER.pack(_LOCAL_FORMAT, checkpoint.tick, zlib.crc32(entry)), entry)
+    pieces, checksum = encode_in_pieces(checkpoint), 0
+    for piece in pieces:
+        checksum = zlib.crc32(piece, checksum)
+    write_local(folder, LOCAL_HEADER.pack(_LOCAL_FORMAT, checkpoint.tick, checksum), *pieces)
 
 
 async def ask_for_checkpoint(bus: Bus, shard: Shard, tick: int) -> Bookmark | None:
@@ -152,6 +160,7 @@ class Checkpointer:
             else:
                 await asyncio.to_thread(_save_local, self._folder, checkpoint)
             del checkpoint  # it is large, and the next is a while off
+            give_memory_back()
             self._saving = False
 
 
