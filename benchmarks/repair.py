@@ -11,7 +11,9 @@ import itertools
 import os
 import sys
 import time
+from collections import Counter
 from contextlib import AsyncExitStack, ExitStack
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -29,9 +31,10 @@ from tests.faults.delay_line import delay_line
 
 PLACES = dict(zip("abcdef", itertools.cycle(("dc1", "dc2", "dc3")), strict=False))
 HOSTS = {machine: f"10.0.{number}.2" for number, machine in enumerate(PLACES)}
-TICK_S, PHASE_S, KEPT_S, MTU = 0.4, 25, 130, 60_000
+TICK_S, PHASE_S, KEPT_S, MTU = 0.4, 20, 130, 60_000
 RECEPTION_LOGS, RECEPTIONS_BYTES = 18, 600_000
 SHARDS, TICK_BYTES, CHECKPOINT_BYTES, CHECKPOINT_S = 12, 330_000, 50_000_000, 60
+FETCHED = Counter()
 NOISE = os.urandom(CHECKPOINT_BYTES)
 
 
@@ -88,6 +91,22 @@ async def write(log, size, waits_s):
         waits_s.append(time.monotonic() - began)
 
 
+async def follow(store, name):
+    """As a standby does, and counts what it fetches."""
+    log = await store.log(name)
+    for lane in log._lanes:
+        lane.fetch = partial(counted, lane, lane.fetch)
+    async for _ in log.follow(await log.last_hint() + 1):
+        FETCHED["entries"] += 1
+
+
+async def counted(lane, fetch, replica, start, limit):
+    found = await fetch(replica, start, limit)
+    FETCHED["requests"] += 1
+    FETCHED["far" if lane.is_far(replica) else "near"] += sum(len(raw) for _, raw in found or ())
+    return found
+
+
 async def trim(logs):
     while True:
         await asyncio.sleep(15)
@@ -118,6 +137,7 @@ async def report(name, work, servers, waits_s):
             rates.extend((after[it].bytes_sent - before[it].bytes_sent) / span_s for it in links)
 
     waits_s.clear()
+    FETCHED.clear()
     rates, began, cpu_s = [0], time.monotonic(), servers.cpu_s()
     async with background(watch_links()):
         await work
@@ -125,7 +145,9 @@ async def report(name, work, servers, waits_s):
     print(
         f"{name}: {span_s:.0f} s; a tick's commit {median:.3f} s, p99 {p99:.3f}, most {most:.2f};",
         f"busiest link {max(rates) * 8e-9:.2f} Gbit/s, both ways;",
-        f"{(servers.cpu_s() - cpu_s) / span_s:.2f} cores, {servers.memory() / 2**30:.2f} GiB",
+        f"{(servers.cpu_s() - cpu_s) / span_s:.2f} cores, {servers.memory() / 2**30:.2f} GiB;",
+        f"followers ask {FETCHED['requests'] / FETCHED['entries']:.1f} times an entry,",
+        f"and get {FETCHED['far'] / (FETCHED['far'] + FETCHED['near']):.0%} from afar",
         flush=True,
     )
 
@@ -148,6 +170,8 @@ async def measure(servers, share, cut_s):
         waits_s = []
         works = [write(log, RECEPTIONS_BYTES, []) for log in heard]
         works += [write(log, TICK_BYTES, waits_s) for log in shards]
+        readers = [await stack.enter_async_context(Store.connect(servers.access, m)) for m in "bc"]
+        works += [follow(store, log.name) for store in readers for log in shards]
         await stack.enter_async_context(background(*works, trim(heard)))
         await asyncio.sleep(15)
         await report("no checkpoints", asyncio.sleep(PHASE_S), servers, waits_s)

@@ -8,8 +8,8 @@ import asyncio
 import itertools
 import math
 from collections import deque
-from collections.abc import AsyncGenerator, Sequence
-from typing import Final, NamedTuple, Protocol
+from collections.abc import AsyncGenerator, Coroutine, Iterator, Sequence
+from typing import Any, Final, NamedTuple, Protocol
 
 from skywatch.base.errors import FormatError, SkywatchError
 from skywatch.storage.log.hedging import first_answer
@@ -24,6 +24,8 @@ _RANGE_BYTES_PER_S: Final = 1e6  # a replica is not passed over while it may be 
 _BACKLOG_RECORDS, _BACKLOG_STAGGER_S = 20, 1.0
 """A batch this large is slow on a busy machine, and asking the other replicas too would treble the
 work. It holds over 2 s of a log, so a reader gains even if the first replica never answers."""
+_APPLYING_S: Final = (0.004, 0.012)
+"""A near replica often stores a record just after its notice has come, and is worth these waits."""
 _POLL_S: Final = (0.25, 2.0)  # in case an announcement was lost; the longer, the idler the lane
 
 
@@ -133,6 +135,8 @@ class Reader:
             replicas = lane.replicas()
             if waited_s == _POLL_S[-1] and lane.known <= position and replicas:
                 replicas = [replicas[next(polls) % len(replicas)]]  # an idle lane's, in turn
+            elif waited_s and lane.known <= position and lane.followers:  # a notice would have come
+                replicas[1:] = itertools.filterfalse(lane.is_far, replicas[1:])
             if run := begun or await self._fetch(lane, replicas, position, limit, patience_s):
                 (position, latest), begun = run[-1], []
                 lane.read_to = latest.number, position
@@ -215,7 +219,7 @@ class Reader:
         self, lane: Lane, replicas: list[str], position: int, limit: int, stagger_s: float
     ) -> list[Placed] | None:
         """Records that follow `position` with nothing of use missing, from whichever replica."""
-        gapped = []
+        gapped, lagging = [], []
 
         async def ask(replica: str) -> list[Placed] | None:
             found = await lane.read(replica, position + 1, limit)
@@ -229,9 +233,22 @@ class Reader:
                 run.append(placed)
             if found and not run:
                 gapped.append(replica)
+            elif found == [] and not lane.is_far(replica):
+                lagging.append(replica)
             return run or None
 
-        run = await first_answer(map(ask, replicas), stagger_s)
+        async def ask_again(replica: str, pause_s: float) -> list[Placed] | None:
+            await asyncio.sleep(pause_s)
+            return await ask(replica)
+
+        def attempts() -> Iterator[Coroutine[Any, Any, list[Placed] | None]]:
+            pauses_s = iter(_APPLYING_S)
+            for replica in replicas:
+                if lagging and lane.is_far(replica) and lane.known > position:
+                    yield from (ask_again(lagging[0], pause_s) for pause_s in pauses_s)
+                yield ask(replica)
+
+        run = await first_answer(attempts(), stagger_s)
         if run and run[0].position == position + 1:
             for replica in gapped:
                 lane.report_damage(replica)
