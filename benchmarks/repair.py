@@ -1,6 +1,6 @@
 """Six servers in three distant data centres, with a share of `world`'s logs and nothing else.
 
-    unshare --net --mount python -m benchmarks.repair FOLDER [SHARE] [CUT_S]
+    unshare --net --mount python -m benchmarks.repair FOLDER [SHARE] [CUT_S] [MBIT_S]
 
 Needs root. It times commits of ticks with no checkpoints, with them, and while a data centre that
 was cut off copies its replicas. Only the routes are long: the writers are beside every server.
@@ -31,15 +31,16 @@ from tests.faults.delay_line import delay_line
 
 PLACES = dict(zip("abcdef", itertools.cycle(("dc1", "dc2", "dc3")), strict=False))
 HOSTS = {machine: f"10.0.{number}.2" for number, machine in enumerate(PLACES)}
-TICK_S, PHASE_S, KEPT_S, MTU = 0.4, 20, 130, 60_000
+TICK_S, PHASE_S, KEPT_S, MTU = 0.4, 15, 130, 60_000
 RECEPTION_LOGS, RECEPTIONS_BYTES = 18, 600_000
 SHARDS, TICK_BYTES, CHECKPOINT_BYTES, CHECKPOINT_S = 12, 330_000, 50_000_000, 60
-FETCHED = Counter()
+LOST, CUT_LOAD = "dc2", 3  # the others are furthest apart, and record for it, twins and all
+COUNTS = Counter()
 NOISE = os.urandom(CHECKPOINT_BYTES)
 
 
 class Spread(Servers):
-    def __init__(self, folder, stack):
+    def __init__(self, folder, stack, mbit_s):
         super().__init__(folder, "".join(PLACES))
         servers = tuple(Server(m, HOSTS[m], 4222, 6222, datacenter=PLACES[m]) for m in PLACES)
         self.access = self.access._replace(servers=servers, replicas=5)
@@ -59,6 +60,7 @@ class Spread(Servers):
                 f"ip link set {device} up mtu {MTU} txqueuelen 10000",
                 f"sysctl -qw net.ipv4.conf.{device}.rp_filter=0 net.ipv4.conf.all.rp_filter=0",
                 f"ip route add default dev {device} table {table}",
+                f"tc qdisc add dev {device} root tbf rate {mbit_s}mbit burst 1m latency 100ms",
             )
             for one, other in itertools.permutations(PLACES, 2):
                 if {PLACES[one], PLACES[other]} == {*ends}:
@@ -83,12 +85,21 @@ class Spread(Servers):
 
 
 async def write(log, size, waits_s):
-    writer = await log.take_over()
+    """One that is late has more to write. A wait is that of the entry's oldest tick."""
+    writer, done = await log.take_over(), time.time() // TICK_S
+    for lane in writer.lanes:
+        lane.append = partial(sent, lane.append)
     while True:
-        await asyncio.sleep(TICK_S - time.time() % TICK_S)
-        began = time.monotonic()
-        await writer.append(NOISE[:size])
-        waits_s.append(time.monotonic() - began)
+        await asyncio.sleep((done + 1) * TICK_S - time.time())
+        oldest, done = done + 1, max(time.time() // TICK_S, done + 1)
+        await writer.append(data := NOISE[: int(size() * (done - oldest + 1))])
+        waits_s.append(time.time() - oldest * TICK_S)
+        COUNTS["written"] += len(data)
+
+
+async def sent(append, after, raw):
+    COUNTS["sent"] += len(raw)
+    return await append(after, raw)
 
 
 async def follow(store, name):
@@ -97,13 +108,13 @@ async def follow(store, name):
     for lane in log._lanes:
         lane.fetch = partial(counted, lane, lane.fetch)
     async for _ in log.follow(await log.last_hint() + 1):
-        FETCHED["entries"] += 1
+        COUNTS["entries"] += 1
 
 
 async def counted(lane, fetch, replica, start, limit):
     found = await fetch(replica, start, limit)
-    FETCHED["requests"] += 1
-    FETCHED["far" if lane.is_far(replica) else "near"] += sum(len(raw) for _, raw in found or ())
+    COUNTS["requests"] += 1
+    COUNTS["far" if lane.is_far(replica) else "near"] += sum(len(raw) for _, raw in found or ())
     return found
 
 
@@ -136,18 +147,21 @@ async def report(name, work, servers, waits_s):
             links = map("-".join, ROUND_TRIPS_S)
             rates.extend((after[it].bytes_sent - before[it].bytes_sent) / span_s for it in links)
 
-    waits_s.clear()
-    FETCHED.clear()
+    for each in (*waits_s.values(), COUNTS):
+        each.clear()
     rates, began, cpu_s = [0], time.monotonic(), servers.cpu_s()
     async with background(watch_links()):
         await work
-    span_s, (median, p99, most) = time.monotonic() - began, np.quantile(waits_s, [0.5, 0.99, 1])
+    span_s = time.monotonic() - began
+    spreads = {kind: np.quantile(each, [0.5, 0.99]) for kind, each in waits_s.items()}
     print(
-        f"{name}: {span_s:.0f} s; a tick's commit {median:.3f} s, p99 {p99:.3f}, most {most:.2f};",
+        f"{name}: {span_s:.0f} s;",
+        *(f"{kind} {median:.2f} s, p99 {p99:.2f};" for kind, (median, p99) in spreads.items()),
+        f"each byte sent {COUNTS['sent'] / COUNTS['written']:.2f} times;",
         f"busiest link {max(rates) * 8e-9:.2f} Gbit/s, both ways;",
         f"{(servers.cpu_s() - cpu_s) / span_s:.2f} cores, {servers.memory() / 2**30:.2f} GiB;",
-        f"followers ask {FETCHED['requests'] / FETCHED['entries']:.1f} times an entry,",
-        f"and get {FETCHED['far'] / (FETCHED['far'] + FETCHED['near']):.0%} from afar",
+        f"followers ask {COUNTS['requests'] / COUNTS['entries']:.1f} times an entry,",
+        f"and get {COUNTS['far'] / (COUNTS['far'] + COUNTS['near']):.0%} from afar",
         flush=True,
     )
 
@@ -155,7 +169,7 @@ async def report(name, work, servers, waits_s):
 async def measure(servers, share, cut_s):
     async with AsyncExitStack() as stack:
         own = {m: await stack.enter_async_context(Store.connect(servers.access, m)) for m in PLACES}
-        stores = itertools.cycle(own[machine] for machine in "bcef")
+        stores = itertools.cycle(own[machine] for machine in "acdf")
 
         async def opened(kind, count, open_one):
             numbers = range(max(round(count * share), 1))
@@ -167,10 +181,12 @@ async def measure(servers, share, cut_s):
         heard = await opened("receptions", RECEPTION_LOGS, Store.log)
         shards = await opened("shard-0", SHARDS, Store.log)
         ledgers = await opened("checkpoints-0", SHARDS, Store.ledger)
-        waits_s = []
-        works = [write(log, RECEPTIONS_BYTES, []) for log in heard]
-        works += [write(log, TICK_BYTES, waits_s) for log in shards]
-        readers = [await stack.enter_async_context(Store.connect(servers.access, m)) for m in "bc"]
+        waits_s, load = {"receptions": [], "ticks": []}, 1
+        works = [
+            write(log, lambda: RECEPTIONS_BYTES * load, waits_s["receptions"]) for log in heard
+        ]
+        works += [write(log, lambda: TICK_BYTES, waits_s["ticks"]) for log in shards]
+        readers = [await stack.enter_async_context(Store.connect(servers.access, m)) for m in "ac"]
         works += [follow(store, log.name) for store in readers for log in shards]
         await stack.enter_async_context(background(*works, trim(heard)))
         await asyncio.sleep(15)
@@ -178,17 +194,20 @@ async def measure(servers, share, cut_s):
         async with background(checkpoint(ledgers)):
             await report("checkpoints", asyncio.sleep(PHASE_S), servers, waits_s)
         if cut_s:
-            servers.cut("dc1", "add")
+            servers.cut(LOST, "add")
+            await asyncio.sleep(10)
+            load = CUT_LOAD
             await report("cut off", asyncio.sleep(cut_s), servers, waits_s)
-            servers.cut("dc1", "del")
+            servers.cut(LOST, "del")
+            load = 1
             await report("repair", until_copied(next(stores)), servers, waits_s)
 
 
-def main(folder, share="0.33", cut_s="60"):
+def main(folder, share="0.33", cut_s="60", mbit_s="10000"):
     Path(folder).mkdir(parents=True)
     os.environ.setdefault("GOGC", "40")
     os.environ.setdefault("GOMAXPROCS", "2")
-    with ExitStack() as stack, Spread(Path(folder), stack) as servers:
+    with ExitStack() as stack, Spread(Path(folder), stack, mbit_s) as servers:
         uvloop.run(measure(servers, float(share), float(cut_s)))
 
 
