@@ -19,6 +19,11 @@ from skywatch.storage.log.records import ENTRY_BYTES, PART_BYTES, Record
 SWITCH_S: Final = 0.25  # that an acknowledgement is overdue, before the other lane is tried too
 NONCE_BITS: Final = 32
 
+# Between data centres, a commit is slow when a link is full, and a second copy would add to that.
+_LONGEST_SWITCH_S: Final = 2.0
+_FORGETTING: Final = 0.8  # of a slow commit, with each that follows
+_FAR_PARTS: Final = 4  # to a record of a log, whose writer falls behind if each waits a round trip
+
 # Others add fences by compare-and-set, which cannot win against records sent back to back.
 _BURST_RECORDS: Final = 32
 _BREATH_ROUND_TRIPS: Final = 3
@@ -39,6 +44,7 @@ class Writer:
         self._end = max(fence.record.end for fence in fences)
         self._lock = asyncio.Lock()
         self._waiting_since: float | None = None
+        self._slowest_s = 0.0  # of the latest commits
         self._burst = 0
         self._rested_at = 0.0
 
@@ -60,10 +66,12 @@ class Writer:
         """
         if len(data) > ENTRY_BYTES:
             raise ValueError(f"an entry may have {ENTRY_BYTES} bytes, not {len(data)}")
-        starts = range(0, len(data) or 1, PART_BYTES)
+        is_far_log = len(self.lanes) > 1 and self.lanes[0].round_trip_s > 0
+        size = PART_BYTES * (_FAR_PARTS if is_far_log else 1)
+        starts = range(0, len(data) or 1, size)
         async with self._next_entry() as record:
             for part, start in enumerate(starts):
-                piece = data[start : start + PART_BYTES]
+                piece = data[start : start + size]
                 await self._commit(record._replace(part=part, parts=len(starts), data=piece))
         return record.number
 
@@ -105,7 +113,9 @@ class Writer:
         try:
             usual = self.lanes[0]
             puts = (self._put(lane, record) for lane in self.lanes)
-            lane = await first_answer(puts, switch_s := SWITCH_S + usual.commit_s)
+            switch_s = SWITCH_S + usual.commit_s
+            slow_s = min(2 * self._slowest_s, _LONGEST_SWITCH_S) if usual.round_trip_s else 0.0
+            lane = await first_answer(puts, max(switch_s, slow_s))
             if lane and lane is not usual:
                 self.prefer(lane)
             self._rested_at = clock() + min(_BREATH_ROUND_TRIPS * self.stalled_s, switch_s)
@@ -113,6 +123,7 @@ class Writer:
             self._waiting_since = None
 
     async def _put(self, lane: Lane, record: Record) -> Lane:
+        began = (clock := asyncio.get_running_loop().time)()
         for pause_s in backoff(0.005, 0.2):
             head = self._heads[lane]
             record = record._replace(floor=head.record.floor)
@@ -129,6 +140,8 @@ class Writer:
             self._heads[lane] = newer
             if not newer.record.is_fence and newer.record[:3] == record[:3]:
                 break
+        taken_s = min(clock() - began, _LONGEST_SWITCH_S)
+        self._slowest_s = max(taken_s, _FORGETTING * self._slowest_s)
         return lane
 
 

@@ -24,6 +24,7 @@ BATCH_BYTES: Final = 4 << 20
 DAMAGE_SUBJECT: Final = "damage"
 
 _ACK_S: Final = 1.0
+_SLOWEST_BYTES_PER_S: Final = 2e6  # before a large record is sent again
 _READ_S: Final = 3.0
 _API_S: Final = 1.0
 _LOOK_S: Final = 0.1
@@ -161,8 +162,9 @@ class NatsLane(Lane):
         link = usable[self._detour % len(usable)]
         condition = b"Nats-Expected-Last-Sequence: %d" % after
         detour, self._detour = self._detour, self._detour + 1
+        wait_s = _ACK_S + self.commit_s + len(raw) / _SLOWEST_BYTES_PER_S
         LOG_WRITTEN.count(len(raw), self._log_name)
-        replies = await link.ask(f"lane.{self.name}", raw, _ACK_S + self.commit_s, condition)
+        replies = await link.ask(f"lane.{self.name}", raw, wait_s, condition)
         if not replies or replies[0].status:
             return False
         self._detour = detour
