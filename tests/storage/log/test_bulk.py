@@ -8,6 +8,7 @@ import pytest
 
 from skywatch.storage.log import Store
 from skywatch.storage.log.bus import BULK
+from skywatch.storage.log.lane import BACKLOGS_AT_ONCE
 from tests.storage.log.fake import FakeLane, now, simulate
 
 ENTRY = bytes(100_000)
@@ -187,4 +188,64 @@ def test_only_what_comes_from_another_data_centre_is_rationed(is_far, monkeypatc
         assert 9 < now() - began < 11 if is_far else now() - began < 1
 
     monkeypatch.setattr(FakeLane, "is_far", lambda *_: is_far)
+    simulate(scenario, 0)
+
+
+def test_an_entry_that_is_asked_for_before_it_is_written_comes_at_once():
+    async def scenario(world):
+        writer = await (await world.store("b").log("bulk")).take_over()
+        getting = asyncio.create_task((await world.store().log("bulk")).get(1))
+        await asyncio.sleep(10.3)
+        await writer.append(b"first")
+        assert (await asyncio.wait_for(getting, 0.1)).data == b"first"
+
+    simulate(scenario, 0)
+
+
+def test_between_data_centres_a_slow_link_is_not_sent_each_entry_twice(monkeypatch):
+    append, sent = FakeLane.append, []
+
+    async def slowly(lane, after, raw):
+        sent.append(len(raw))
+        await asyncio.sleep(0.6)
+        return await append(lane, after, raw)
+
+    async def scenario(world):
+        writer = await (await world.store().log("bulk")).take_over()
+        monkeypatch.setattr(FakeLane, "append", slowly)
+        began = now()
+        for _ in range(20):
+            await writer.append(bytes(3 << 20))
+        assert sum(sent) < 1.2 * 20 * (3 << 20) and now() - began < 20
+
+    simulate(scenario, 0, spread=True)
+
+
+def test_a_process_has_few_batches_on_their_way_however_many_logs_it_is_behind_in(monkeypatch):
+    fetch, waiting, at_once = FakeLane.fetch, set(), []
+
+    async def slowly(lane, replica, start, limit):
+        if min(limit, lane.known - (start or 0)) > 2:
+            waiting.add(lane)
+            at_once.append(len(waiting))
+            await asyncio.sleep(0.05)
+            waiting.discard(lane)
+        return await fetch(lane, replica, start, limit)
+
+    async def read(log):
+        assert len([entry async for entry in log.read(1, 50)]) == 50
+
+    async def scenario(world):
+        store, turns = world.store(), asyncio.Semaphore(BACKLOGS_AT_ONCE)
+        logs = [await store.log(f"bulk-{number}") for number in range(12)]
+        for log in logs:
+            writer = await log.take_over()
+            for lane in writer.lanes:
+                lane.turns = turns
+            for _ in range(50):
+                await writer.append(b"tick")
+        monkeypatch.setattr(FakeLane, "fetch", slowly)
+        await asyncio.gather(*map(read, logs))
+        assert max(at_once) == BACKLOGS_AT_ONCE
+
     simulate(scenario, 0)

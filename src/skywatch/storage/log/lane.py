@@ -16,6 +16,9 @@ from skywatch.storage.log.access import REPLICAS
 from skywatch.storage.log.hedging import first_answer
 from skywatch.storage.log.records import Record, decode
 
+BACKLOGS_AT_ONCE: Final = 4
+"""Batches of up to 4 MiB. A process's writes queue behind them, and a server drops it at 64."""
+
 _READ_S: Final = 0.1
 _LANDMARKS: Final = 64
 
@@ -48,6 +51,7 @@ class Lane(ABC):
         """An entry's number, and a position up to which no record is of a later entry."""
         self.floor = 1  # the highest that any record has shown
         self.followers = 0
+        self.turns = asyncio.Semaphore(BACKLOGS_AT_ONCE)  # which all of a process's lanes share
         self._landmarks = deque[Placed](maxlen=_LANDMARKS)  # lately read, and without their data
         self._grown = asyncio.Event()
 
@@ -114,8 +118,6 @@ class Lane(ABC):
             self._grown.set()
 
     async def wait_beyond(self, position: int, timeout_s: float) -> None:
-        if self.followers:
-            await self.listen()
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while self.known <= position:

@@ -32,7 +32,7 @@ class Readable:
         return Reader(self.name, self._lanes, first, None).entries()
 
     def read(self, first: int, last: int, far: Ration | None = None) -> AsyncGenerator[Entry, None]:
-        """Like `follow`, up to and including `last`, but slower to notice a new entry.
+        """Like `follow`, up to and including `last`.
 
         What comes from other data centres is taken from the ration `far`.
         """

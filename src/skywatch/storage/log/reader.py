@@ -9,6 +9,7 @@ import itertools
 import math
 from collections import deque
 from collections.abc import AsyncGenerator, Coroutine, Iterator, Sequence
+from contextlib import nullcontext
 from typing import Any, Final, NamedTuple, Protocol
 
 from skywatch.base.errors import FormatError, SkywatchError
@@ -67,14 +68,16 @@ class Reader:
         self._batches: dict[Lane, deque[Record]] = {lane: deque() for lane in lanes}
         self._emptied = {lane: asyncio.Event() for lane in lanes}
         self._news = asyncio.Event()
+        self._dry: set[Lane] = set()  # those that had nothing more when last asked
+        self._is_listening = False
 
     async def entries(self) -> AsyncGenerator[Entry, None]:
         pumps = [asyncio.create_task(self._pump(lane)) for lane in self._batches]
         for pump in pumps:
             pump.add_done_callback(lambda _: self._news.set())
-        for lane in (followed := self._batches if self._last is None else ()):
-            lane.followers += 1
         try:
+            if self._last is None:
+                await self._listen()
             while self._last is None or self._number <= self._last:
                 if self._number < self._floor:
                     raise Trimmed(self._name, self._number, self._floor)
@@ -90,10 +93,18 @@ class Reader:
         finally:
             for pump in pumps:
                 pump.cancel()
-            for lane in followed:
+            for lane in self._batches if self._is_listening else ():
                 lane.followers -= 1
                 if not lane.followers:
                     lane.stop_listening()
+
+    async def _listen(self) -> None:
+        if not self._is_listening:
+            self._is_listening = True
+            for lane in self._batches:
+                lane.followers += 1
+            for lane in self._batches:
+                await lane.listen()
 
     def _take(self) -> Record | None:
         """The next record of the log, if a lane has brought it."""
@@ -130,14 +141,22 @@ class Reader:
         idle, stuck = backoff(*_POLL_S), backoff(0.005, _POLL_S[0])
         waited_s, polls = 0.0, itertools.count()
         while True:
-            backlog = min(limit, lane.known - position) > _BACKLOG_RECORDS
+            waiting = min(limit, lane.known - position)
+            is_bulky, backlog = waiting > _NEAR_ENTRIES, waiting > _BACKLOG_RECORDS
             patience_s = max(stagger_s, _BACKLOG_STAGGER_S if backlog else lane.stagger_s)
             replicas = lane.replicas()
             if waited_s == _POLL_S[-1] and lane.known <= position and replicas:
                 replicas = [replicas[next(polls) % len(replicas)]]  # an idle lane's, in turn
-            elif waited_s and lane.known <= position and lane.followers:  # a notice would have come
+            elif (
+                waited_s and lane.known <= position and self._is_listening
+            ):  # a notice would have come
                 replicas[1:] = itertools.filterfalse(lane.is_far, replicas[1:])
-            if run := begun or await self._fetch(lane, replicas, position, limit, patience_s):
+            async with lane.turns if is_bulky else nullcontext():
+                run = begun or await self._fetch(lane, replicas, position, limit, patience_s)
+            self._dry = self._dry - {lane} if run else self._dry | {lane}
+            if len(self._dry) == len(self._batches):  # so a range has yet to be written
+                await self._listen()
+            if run:
                 (position, latest), begun = run[-1], []
                 lane.read_to = latest.number, position
                 limit, stagger_s = self._next_batch(min(4 * limit, _BATCH_RECORDS), latest)
@@ -162,9 +181,9 @@ class Reader:
         Ranges of many logs are read side by side. If their batches are slow because they fill the
         network, asking again makes that worse.
         """
-        if self._last is None:
-            return limit, 0.0
         size = max(len(latest.data), 1)
+        if self._last is None:
+            return limit, min(size / _RANGE_BYTES_PER_S, _BACKLOG_STAGGER_S)
         left = (self._last - latest.number + 1) * latest.parts - latest.part - 1
         limit = max(min(limit, left, _RANGE_BATCH_BYTES // size), 1)
         return limit, limit * size / _RANGE_BYTES_PER_S
@@ -242,7 +261,7 @@ class Reader:
             return await ask(replica)
 
         def attempts() -> Iterator[Coroutine[Any, Any, list[Placed] | None]]:
-            pauses_s = iter(_APPLYING_S)
+            pauses_s = iter((*_APPLYING_S, lane.round_trip_s / 4))  # a notice may take a short cut
             for replica in replicas:
                 if lagging and lane.is_far(replica) and lane.known > position:
                     yield from (ask_again(lagging[0], pause_s) for pause_s in pauses_s)

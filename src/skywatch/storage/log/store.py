@@ -13,6 +13,7 @@ from skywatch.storage.log.jetstream.health import Health, survey
 from skywatch.storage.log.jetstream.lanes import NatsLane, lane_names
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.placement import Placer
+from skywatch.storage.log.lane import BACKLOGS_AT_ONCE
 from skywatch.storage.log.log import Ledger, Log
 from skywatch.storage.log.writer import Writer
 
@@ -27,6 +28,7 @@ class Store:
         self._machine = machine
         self._logs: dict[str, Log] = {}
         self._ledgers: dict[str, Ledger] = {}
+        self._turns = asyncio.Semaphore(BACKLOGS_AT_ONCE)
         self._placer = Placer(links, self.bus)
 
     @classmethod
@@ -85,6 +87,8 @@ class Store:
         if not re.fullmatch(r"[a-z0-9-]+", name):
             raise ValueError(f"a log's name has only a-z, 0-9 and hyphens, unlike {name!r}")
         lanes = [NatsLane(self.links, f"{name}_{suffix}") for suffix in suffixes]
+        for lane in lanes:
+            lane.turns = self._turns
         await asyncio.gather(*(lane.create() for lane in lanes))
         return lanes
 
