@@ -43,7 +43,7 @@ class Keeper:
     def __init__(self, complaints):
         self._answer = json.dumps(complaints)
 
-    async def request(self, *_):
+    async def request(self, *_, at=""):
         return self._answer
 
 
