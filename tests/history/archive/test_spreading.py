@@ -17,6 +17,7 @@ from skywatch.history.archive.building import Builder
 from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.placement import COPIES, holders
 from skywatch.history.archive.ration import DATACENTER_BYTES_PER_S, Ration
+from skywatch.storage.log.jetstream.keepers import COPYING
 from tests.storage.log.fake import FakeBus, now, simulate
 
 
@@ -296,3 +297,23 @@ def test_among_many_archivers_no_segment_waits_long_for_one_that_has_died(run, m
     monkeypatch.setattr(node, "SEGMENT_S", 4)
     monkeypatch.setattr(planning, "_WORTH_A_SEGMENT", 1)
     run(story, machines="abcdefghijklmnopqrstuvwx")
+
+
+def test_no_segment_is_written_in_a_data_centre_whose_replicas_are_being_copied(run, monkeypatch):
+    build, writers = Builder.build, set()
+
+    async def noted(builder, before):
+        writers.add(builder._node.machine)
+        await build(builder, before)
+
+    async def story(rig):
+        places = dict(zip("abcdef", "xyzxyz", strict=True))
+        servers = [NodeSpec(f"storage-{m}", Role.STORAGE, 0, m, {}) for m in "abc"]
+        machines = [Machine(m, m, 0, place) for m, place in places.items()]
+        rig.change_layout(machines=machines, nodes=[*rig.layout.nodes, *servers])
+        await asyncio.sleep(400)
+        assert {places[machine] for machine in writers} == {"y", "z"}
+
+    monkeypatch.setattr(Builder, "build", noted)
+    monkeypatch.setattr(node, "ask_keeper", lambda _, m: asyncio.sleep(0, [COPYING] * (m == "a")))
+    run(story, machines="abcdef")
