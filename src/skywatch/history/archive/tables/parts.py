@@ -27,9 +27,10 @@ _PAGE_BYTES: Final = 8 << 20
 _LINKED: Final = frozenset({"receptions", "verdicts"})
 _SPARSE: Final = ("first_id", "lag_floor", "own_lag_s", "message", "own_frame")
 _WITH_IDS: Final = ("receptions", "uptimes", "unplaced")
+_REPEATING: Final = ("first_id", "lag_floor", "connection")  # in short runs, far apart in value
 _ENCODINGS: Final = {
     "DELTA_BINARY_PACKED": (
-        *("id", "first_id", "lag_floor", "receiver_row", "connection", "number", "entry"),
+        *("id", "receiver_row", "number", "entry"),
         *("tick", "seq", "receptions.list.element"),
     ),
     "BYTE_STREAM_SPLIT": (
@@ -37,10 +38,11 @@ _ENCODINGS: Final = {
         *("since", "through"),
         *("time", "lat", "lon", "resolution_km", "vertical_resolution_km", "altitude_ft"),
     ),
-    "PLAIN": ("data", "frame", "flags", "used", "head", "body"),
+    "PLAIN": ("data", "frame", "flags", "used", "head", "body", *_REPEATING),
 }
 """By column. Any other gets a dictionary. journal/archive-segments.md has each one's size."""
-_NOISE: Final = ("clock", "clock_step", "signal", "frame", "data")  # effort gains nothing on these
+_NOISE: Final = ("clock", "clock_step", "signal", "frame", "data", *_REPEATING)
+"""Effort gains nothing on these."""
 
 
 def encode_part(
