@@ -160,7 +160,7 @@ thinned, and call it different. It now starts at the first checkpoint that needs
 
 1. One archiver *lists* it in the catalogue, a replicated ledger. That fixes its name, and its range
    of entries in each log: each shard's next ticks, and the input that they used.
-2. The first of its three holders writes it and syncs it.
+2. The first of its three holders that is free writes it and syncs it.
 3. The other two copy it, check it and sync it.
 4. Once two have it, and every segment before it, the logs are trimmed.
 
@@ -177,7 +177,7 @@ for as long as one segment takes: by estimate 15 s from its start at peak, and 4
 
 | log | an archived entry stays in it until |
 | --- | --- |
-| receptions, calibration, cells | every shard has a checkpoint past it, named by an archived tick; and 100 more entries of each reception log stay |
+| receptions, calibration, cells | every shard has a checkpoint past it, named by an archived tick, or for receptions by a listed one; and 100 more entries of each reception log stay |
 | checkpoints | an archived tick names a newer one. The archive takes one every ten minutes, the last before a long stop, and any that a replay could not run up to |
 | a shard's verdicts | it is also an hour old, and the dispatcher has saved its alerts |
 | alerts, the registry, the catalogue | never trimmed |

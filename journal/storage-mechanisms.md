@@ -23,7 +23,7 @@ With more servers than replicas, the logs numbered *i* (of an ingest node or a s
 Their writers go round the machines in the same order, so every server stores and sends about as much. A machine that only computes uses a server of its own data centre first.
 
 Every record has a format tag, a CRC-32, its epoch and the epoch of the entry before it. Readers ask
-the nearest replica, and another if that one has a gap. Entries are sent in parts of 1 MiB, so that
+the nearest replica, and another if that one has a gap. Entries are sent in parts of 1 MiB, or 4 for a log between data centres, so that
 a large one holds up no other log.
 
 JetStream takes 4-9 s to replace a leader, and a server that returns from a freeze or a partition
@@ -62,7 +62,7 @@ The quickest of the latest probes from each data centre gives its round trip. Ch
 
 | what | with *r* as the round trip to the furthest data centre within reach |
 | --- | --- |
-| a writer tries its other lane too | after 250 ms + 2 *r* |
+| a writer tries its other lane too | after 250 ms + 2 *r*, or twice its slowest recent commit, up to 2 s |
 | a reader asks a second replica; a gateway ends a round without a shard | after 100 ms + *r* |
 | a server is given up | later by twice its own round trip |
 | the replica that is read, and the lane that is written | the nearest, and the one with the nearest leader |

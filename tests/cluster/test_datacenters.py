@@ -193,3 +193,12 @@ def test_every_machine_serves_on_the_same_ports_so_that_one_name_can_stand_for_s
     for kind, port in {"feed": 7403, "relay": 7404, "api": 7405}.items():
         serving = [node for node in layout.nodes if kind in node.ports]
         assert {n.machine for n in serving if n.ports[kind] == port} == {n.machine for n in serving}
+
+
+@pytest.mark.parametrize("places", ["aaabbbccc", "abc" * 8])
+def test_the_busy_logs_load_the_six_servers_alike(places):
+    servers = access(plan.plan(machines(places), 4000))
+    for kind in ("receptions", "shard-0", "checkpoints-0"):
+        names = (f"{kind}-{number}" for number in range(6))
+        held = [servers.holders_of(name, aside=kind == "checkpoints-0") for name in names]
+        assert sorted(Counter(machine for each in held for machine in each).values()) == [5] * 6

@@ -249,3 +249,22 @@ def test_a_process_has_few_batches_on_their_way_however_many_logs_it_is_behind_i
         assert max(at_once) == BACKLOGS_AT_ONCE
 
     simulate(scenario, 0)
+
+
+def test_a_checkpoint_never_has_over_a_mebibyte_on_the_routes_that_ticks_share(monkeypatch):
+    append, flying, most = FakeLane.append, [], [0]
+
+    async def weighed(lane, after, raw):
+        flying.append(len(raw))
+        most[0] = max(most[0], sum(flying))
+        try:
+            return await append(lane, after, raw)
+        finally:
+            flying.remove(len(raw))
+
+    async def scenario(world):
+        await (await world.store().ledger("checkpoints")).append(bytes(20 << 20))
+        assert 1 << 20 <= most[0] < (1 << 20) + 1000
+
+    monkeypatch.setattr(FakeLane, "append", weighed)
+    simulate(scenario, 0, spread=True)
