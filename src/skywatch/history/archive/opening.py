@@ -78,9 +78,8 @@ class Opened:
         self.rows = {(row.log, row.number): row for part in parts for row in part.entries}
         self.verdicts = [part.verdicts for part in parts if part.verdicts]
         self.tracks = [*filter(None, (part.others.get("tracks") for part in parts))]
-        receptions = join([part.receptions for part in parts], RECEPTION)
-        self._receptions = receptions.take(np.argsort(receptions["id"], kind="stable"))
-        self._ids = self._receptions["id"].copy()
+        self._heard = [_by_id(part.receptions) for part in parts if len(part.receptions)]
+        self._ids = [receptions["id"].copy() for receptions in self._heard]
         self._uptimes = _by_entry(parts, "uptimes", UPTIME)
         self._squitters = _by_entry(parts, "squitters", SQUITTER)
         self._unplaced = _by_entry(parts, "unplaced", RECEPTION)
@@ -88,10 +87,12 @@ class Opened:
     def batch(self, row: Row) -> Batch:
         """An entry of a reception log."""
         span, key = span_of(row), (row.log, row.number)
-        first, end = np.searchsorted(self._ids, [span.first_id, span.first_id + span.count])
+        ends = [span.first_id, span.first_id + span.count]
+        pairs = zip(self._heard, self._ids, strict=True)
+        heard = join([rows[slice(*ids.searchsorted(ends))] for rows, ids in pairs], RECEPTION)
         uptimes, squitters = join(self._uptimes[key], UPTIME), join(self._squitters[key], SQUITTER)
         unplaced = join(self._unplaced[key], RECEPTION)
-        return Batch(self._receptions[first:end], uptimes, squitters, unplaced)
+        return Batch(_by_id(heard), uptimes, squitters, unplaced)
 
 
 class Archive:
@@ -253,6 +254,13 @@ async def _ahead(jobs: AsyncGenerator[Awaitable[_T], None], count: int) -> Async
         for future in begun:
             future.cancel()
         await asyncio.gather(*begun, return_exceptions=True)
+
+
+def _by_id(receptions: Array) -> Array:
+    """They usually are already, and a segment's are too many to copy."""
+    ids = receptions["id"]
+    is_sorted = (ids[1:] >= ids[:-1]).all()
+    return receptions if is_sorted else receptions.take(np.argsort(ids, kind="stable"))
 
 
 def _by_entry(
