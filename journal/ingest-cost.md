@@ -47,3 +47,51 @@ We had expected storage to go by entries, and nearly halve. Six per cent of the 
 ## What failed
 
 Parsing Beast by 64-bit words (03e000d5) took 15.7 ns a frame alone, against 17.2, and gained nothing in the node. The time seems to go on memory and on mispredicted frame lengths. We took it out.
+
+## A second round, for `world`
+
+The whole `world` gave ingest 15.5 of 51 cores at 5beaca6d, 12.4 with [spares](spares.md) alone, and 9.3 of 32 at 070f97ff. Those are one run each, on 24 machines whose hosts differed. The aim was half.
+
+    python -m benchmarks.ingest world 24 twice 0.4 12     # 5beaca6d with 0.6, as it ticked
+    python -m benchmarks.ingest growth 12 once 0.4 12
+
+Old and new ran side by side on five cores, at loads of 67 to 104 on 32. The new is f2eca4a5.
+
+| cores | 5beaca6d | new | ratio |
+| --- | --- | --- | --- |
+| one node's share of `world` | 0.688, 0.580, 0.584 | 0.450, 0.355, 0.356 | 0.61 to 0.65 |
+| copies recorded of each reception | 1.98, 1.92, 1.98 | 1.18, 1.02, 1.01 | |
+| one node of `growth` | 0.270, 0.313, 0.300 | 0.214, 0.235, 0.235 | 0.75 to 0.79 |
+
+The third of those pairs of `world`, in milliseconds a second. Both connections' copies are 263,000 a second, among 1.8 million frames.
+
+| | before | after | floor | by |
+| --- | --- | --- | --- | --- |
+| `recv` | 87 | 85 | 75 | The floor is 12,500 reads at 6 µs. |
+| parsing | 46 | 19 | 9 | Three words of each frame, with no branch on its length. The floor is 5 ns a frame. |
+| classifying | 59 | 47 | 15 | A pass with no branch lists the frames that name an aircraft, and a second dismisses the routine ones. The floor is one miss of the cache for each position, and 4 ns a frame. |
+| following feeds, and picking | 89 | 61 | 20 | They see only positions and the ends of flushes. The rest are counted. The floor is two misses for each position. |
+| numbering and encoding | 43 | 25 | 12 | Half as many copies, and a counting sort. |
+| all else | 260 | 119 | 20 | Connections' columns are kept between ticks, and single compiled passes replace NumPy's. It is paid twice here, since two nodes share the load. |
+| the node | 584 | 356 | about 150 | |
+
+The floors but for `recv` are estimates. The passes' results are unchanged: a digest of all batches from half a minute of `growth` was equal.
+
+Parsing by words had gained nothing the first time. That version may have kept a branch on the frame's length. This one took 65 ns a reception alone, against 218.
+
+### What stands in the way
+
+The node is at 2.4 times that floor, and no part of the gap is large. In the whole `world`, `py-spy` gave `recv` 21%, following feeds 14%, classifying 12%, encoding 7%, spares 6% and their writes to disk 4%.
+
+- **The spare is still parsed.** Not doing so would save 17%, for [the risks given there](spares.md#options).
+- **Misses of the cache.** A quarter of the time in `follow_feeds` is on the one instruction that fetches a sighting, from a table of 56 MB or more. Between ticks nothing stays in the cache.
+- **Reads.** Each socket is read once an entry. Reading less often would break the promised second.
+
+| tried, three runs each on recorded reads | ns a reception |
+| --- | --- |
+| as it is | 438 to 588 |
+| fetching twice as far ahead | 453 to 576 |
+| a quarter of the buckets for fixes, and not fetching a sighting's neighbour | 589 to 656 |
+| each feed's sightings side by side, in 128 rows | over 3,000, since busy feeds overflow into one long run |
+| `is_routine` on every frame, with no list first (one run) | classifying 248, against 176 |
+| Zstandard with longer matches and a tiny hash table | encoding 84, against 91; not kept |

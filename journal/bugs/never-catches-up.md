@@ -39,6 +39,7 @@ The pace now leaves out distance and the slowest shards, and a late shard no lon
 
 Since those runs, ingest [drops second copies](../second-copies.md) before the log, a backlog's too, at a rate that does not depend on the shards. They have not been repeated.
 At [`world`](../world-runs.md#the-second-visit), a returned data centre's backlogs were then recorded in 440 s. An ingest node on a starved host had not caught up after ten minutes.
+A later run of the whole showed why a returned node could be so slow: [its receipts never came](../spares.md#after-a-cut). That is cured, and what is left here is the pace for feeders that all run late.
 
 ## Three other paces
 

@@ -28,6 +28,7 @@ The leap needs a clock that is later than at the last such start. If it is not, 
 **What is left.** A node takes no feeders while its machine has no cluster time. That needs a restart of the machine or its supervisor, with no majority, and with no other machine in reach that has the time.
 A machine that reaches neither other would refuse feeders anyway, as one that is cut off. So this matters after all machines restart and storage then stays down, or the clocks disagree.
 We did not fall back on the wall clock. One that is a day fast would put that day in the log, and cluster time could never go back. Receptions could be held under a provisional time, and dated later. That needs each boot's offset on the disk, and was not built.
+A second look at it found three more things that rest on cluster time: the numbers of parcels, each feed's floor, and the times of revocations. So it needs a spool of raw bytes apart from the parcels, replayed as `skywatch feed`'s is. That is not built either.
 A node with no sound copy of the registry, as on its first start, waits for any one storage server.
 
 Tests: tests/live/ingest/test_restarts.py, and the last of test_stopping.py, on real processes.

@@ -136,8 +136,9 @@ def decode_batch(payload: bytes, shard: int = 0, shards: int = 1) -> Batch:
 
 def decode_aircraft(payload: bytes, keep: Callable[[Array], Array] | None) -> Batch:
     """The records of the addresses that `keep` picks, or of all, in the order of their ids."""
-    batch = joined(map(_expand, _open(payload).parts))._replace(uptimes=decode_uptimes(payload))
-    return _by_id(batch.only(keep) if keep else batch)
+    stored = _open(payload)
+    batch = joined(each.only(keep) if keep else each for each in map(_expand, stored.parts))
+    return _by_id(batch._replace(uptimes=_uptimes(stored)))
 
 
 def slice_of(payload: bytes, shard: int, shards: int) -> bytes:
@@ -171,8 +172,10 @@ def _by_shard(records: Array, shards: int) -> list[Array]:
 
 
 def _by_id(batch: Batch) -> Batch:
-    order = np.argsort(batch.receptions["id"], kind="stable")
-    return batch._replace(receptions=batch.receptions.take(order))
+    ids = batch.receptions["id"]
+    if not np.any(ids[1:] < ids[:-1]):  # as in a numbered entry
+        return batch
+    return batch._replace(receptions=batch.receptions.take(np.argsort(ids, kind="stable")))
 
 
 def _open(payload: bytes) -> _Stored | _FirstStored:

@@ -73,6 +73,16 @@ def test_a_peer_that_only_lags_makes_no_node_wait_for_feeders_to_dial_again(trou
     assert network._peers[0].is_parting == waits
 
 
+def test_no_node_waits_for_a_receiver_that_has_fed_two_machines_since_the_last_change():
+    """In a large network, some receiver is always restarting."""
+    network = Network([(7, 0), (7, 1)], spooling=())
+    network.run(10, silent=[2])
+    network.run(8, idle=[7])
+    del network.places[1]
+    network.run(2)
+    assert not network._peers[0].is_parting
+
+
 @pytest.mark.parametrize(("stubborn", "seconds"), [(False, 3), (True, 15)])
 def test_a_node_is_not_ready_while_it_alone_has_a_receiver_that_feeds_twice(stubborn, seconds):
     network = Network([(7, 0), (7, 0)], stubborn=stubborn)

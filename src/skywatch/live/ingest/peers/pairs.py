@@ -24,7 +24,7 @@ _PAIR = np.dtype(
         ("twice", "i8"),  # reports running with two connections; never reset from _TWICE_REPORTS on
         ("wait", "i8"),  # reports with two connections here, until they are asked to part
         ("apart", "i8"),  # reports that showed it on two machines
-        ("sending", "i8"),  # reports since the change of nodes in which it was
+        ("sending", "i8"),  # reports since the change of nodes in which it was, or all it needs
     ]
 )
 
@@ -54,6 +54,8 @@ class Pairs:
         pairs["apart"] += (here > 0) + elsewhere > 1
         pairs["sending"] *= since_change > 0
         pairs["sending"][sending] += 1
+        if since_change >= _TWICE_REPORTS:  # whatever befalls these later is not the change's doing
+            pairs["sending"][(here > 0) & (elsewhere > 0)] = PARTED_REPORTS
         exposed = (here > 0) & (elsewhere == 0) & (pairs["twice"] >= _TWICE_REPORTS)
         together = exposed & (here > 1)
         can_part = together & (pairs["apart"] >= _TWICE_REPORTS)
