@@ -394,6 +394,8 @@ def _reason(url: str, error: Exception) -> tuple[str, bool]:
         return f"cannot use {url}: no TLS handshake ({error.os_error})", True
     if isinstance(error, _Rejected):
         return str(error), True
+    if isinstance(error, aiohttp.ClientPayloadError):
+        return f"{url}: the connection was lost", False
     return f"{url}: {str(error) or 'timed out'}", False
 
 

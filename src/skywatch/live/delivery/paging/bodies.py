@@ -166,8 +166,10 @@ class Bodies:
 
     def _text(self, told: list[Page]) -> str:
         scheme = "https" if self._node.config.tls else "http"
-        gateways = self._node.layout.addresses(Role.GATEWAY, "api")
-        console = f"{scheme}://{gateways[0]}" if gateways else ""
+        layout = self._node.newest_layout
+        gateways = [each for each in layout.with_role(Role.GATEWAY) if each.ports]
+        own = [each for each in gateways if each.machine == self._node.machine]  # which is alive
+        console = f"{scheme}://{layout.address((own or gateways)[0], 'api')}" if gateways else ""
         if self._hook.format == "slack":
             return msgspec.json.encode(formats.for_slack(told[0], console)).decode()
         alerts = formats.for_alertmanager(told, self._operator, console, self._node.now())

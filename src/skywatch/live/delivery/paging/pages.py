@@ -59,7 +59,8 @@ def of_event(event: AreaEvent, names: dict[str, Any]) -> Page:
         f"{event.aircraft_count or event.incident_count} aircraft within "
         f"{event.struck_radius_km / KM_PER_NM:.0f} NM{kinds and ': '}{kinds}.{_named(names)}"
     )
-    title = f"GNSS {event.kind} {where}"
+    is_both = event.kind == "jamming" and event.spoofed_count
+    title = f"GNSS {event.kind}{' and spoofing' if is_both else ''} {where}"
     page = Page("area_event", event.area_event, event.spoofed_from, title, details)
     if event.state != "ended":
         return page
