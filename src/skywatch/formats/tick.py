@@ -8,13 +8,14 @@ generation's from their first entries, and so sees every aircraft's verdicts in 
 from typing import Final
 
 import msgspec
+import numpy as np
 import zstandard
 from msgspec.structs import replace
 
 from skywatch.base import edition
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.backlogs import Review, Taken
-from skywatch.core.engine.outcome import IncidentChange, Outcome
+from skywatch.core.engine.outcome import IncidentChange, Outcome, with_verdicts
 from skywatch.formats.narrow_ids import NarrowIds
 from skywatch.formats.planes import Planes, from_planes, to_planes
 from skywatch.formats.routes import Routes
@@ -23,6 +24,7 @@ from skywatch.migrations.outcomes import in_edition_2, upgraded
 FORMAT: Final = "tick/3"
 _EARLIER_FORMATS: Final = ("tick/1", "tick/2")  # they lack fields of `Progress` and of the verdicts
 _DECISIONS_FORMAT: Final = "decisions/2"
+_REST_FORMAT: Final = "outcome/1"
 _PLAIN_DECISIONS_FORMAT: Final = "decisions/1"  # before edition 3: just the outcome and its routes
 
 
@@ -117,24 +119,45 @@ class SavedTick(msgspec.Struct, frozen=True):
 class _Stored(msgspec.Struct, frozen=True, array_like=True):
     progress: Progress
     decisions: memoryview
+    rest: memoryview | None = None  # from edition 3: the outcome without its verdicts
 
 
 class _Decisions(msgspec.Struct, frozen=True, array_like=True):
-    rest: Outcome  # with none of the next two, which are slow to compress as they are
+    """The bulk of a tick, which is slow to compress as it is."""
+
     verdicts: Planes
     receptions: NarrowIds
     routes: Routes
 
 
 def encode_tick(tick: SavedTick) -> bytes:
-    decisions = zstandard.compress(_pack_decisions(tick.outcome, tick.routes), 1)
-    return pack(FORMAT, _Stored(tick.progress, memoryview(decisions)))
+    outcome, routes = tick.outcome, tick.routes
+    if edition.in_force < 3:
+        plain = _squeezed(_PLAIN_DECISIONS_FORMAT, (in_edition_2(outcome), routes))
+        return pack(FORMAT, (tick.progress, plain))
+    verdicts, ids = outcome.verdicts, outcome.receptions
+    bulk = _squeezed(_DECISIONS_FORMAT, _Decisions(to_planes(verdicts), NarrowIds.of(ids), routes))
+    rest = _squeezed(_REST_FORMAT, replace(outcome, verdicts=verdicts[:0], receptions=ids[:0]))
+    return pack(FORMAT, _Stored(tick.progress, bulk, rest))
 
 
 def decode_tick(payload: bytes) -> SavedTick:
     stored = _stored(payload)
-    outcome, routes = _unpack_decisions(zstandard.decompress(stored.decisions))
-    return SavedTick(stored.progress, upgraded(outcome), routes)
+    decisions = zstandard.decompress(stored.decisions)
+    if stored.rest is None:
+        outcome, routes = unpack(_PLAIN_DECISIONS_FORMAT, decisions, tuple[Outcome, Routes])
+        return SavedTick(stored.progress, upgraded(outcome), routes)
+    bulk = unpack(_DECISIONS_FORMAT, decisions, _Decisions)
+    verdicts, ids = from_planes(bulk.verdicts), bulk.receptions.widened()
+    outcome = replace(_rest(stored.rest), verdicts=verdicts, receptions=ids)
+    return SavedTick(stored.progress, upgraded(outcome), bulk.routes)
+
+
+def decode_without_verdicts(payload: bytes) -> Outcome:
+    """Much quicker than `decode_tick`."""
+    if (rest := _stored(payload).rest) is None:
+        return with_verdicts(decode_tick(payload).outcome, np.zeros(0, np.int64))
+    return upgraded(_rest(rest))
 
 
 def decode_progress(payload: bytes) -> Progress:
@@ -142,20 +165,12 @@ def decode_progress(payload: bytes) -> Progress:
     return _stored(payload).progress
 
 
-def _pack_decisions(outcome: Outcome, routes: Routes) -> bytes:
-    if edition.in_force < 3:
-        return pack(_PLAIN_DECISIONS_FORMAT, (in_edition_2(outcome), routes))
-    verdicts, ids = outcome.verdicts, outcome.receptions
-    rest = replace(outcome, verdicts=ids[:0], receptions=ids[:0])
-    return pack(_DECISIONS_FORMAT, _Decisions(rest, to_planes(verdicts), NarrowIds.of(ids), routes))
+def _squeezed(form: str, value: object) -> memoryview:
+    return memoryview(zstandard.compress(pack(form, value), 1))
 
 
-def _unpack_decisions(data: bytes) -> tuple[Outcome, Routes]:
-    if data.startswith(_PLAIN_DECISIONS_FORMAT.encode()):
-        return unpack(_PLAIN_DECISIONS_FORMAT, data, tuple[Outcome, Routes])
-    stored = unpack(_DECISIONS_FORMAT, data, _Decisions)
-    verdicts, ids = from_planes(stored.verdicts), stored.receptions.widened()
-    return replace(stored.rest, verdicts=verdicts, receptions=ids), stored.routes
+def _rest(squeezed: memoryview) -> Outcome:
+    return unpack(_REST_FORMAT, zstandard.decompress(squeezed), Outcome)
 
 
 def _stored(payload: bytes) -> _Stored:

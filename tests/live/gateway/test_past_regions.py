@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pyarrow as pa
 import pytest
 import shapely
@@ -14,10 +15,12 @@ from skywatch.cluster.config import Config
 from skywatch.cluster.logs import REGISTRY
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.registry import FORMAT, Change, Operator, Webhook, pack_region
+from skywatch.core.engine.tables import verdict_table
 from skywatch.formats.tick import Terms
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.gateway.past_regions import PastRegions
 from tests.cluster.test_plan import machines
+from tests.live.delivery.outcomes import WEST, outcome, verdict
 from tests.storage.log.fake import simulate
 
 
@@ -85,3 +88,17 @@ def test_a_restore_remembers_the_regions_from_before_its_backup(tmp_path, restor
     for seed in range(restores):
         simulate(restore, seed)
     assert "old secret" not in str(unpack(FORMAT, entries[0], Change))
+
+
+def test_a_ticks_rows_are_picked_as_their_table_would_be_even_on_a_border():
+    past, random = PastRegions("us"), np.random.default_rng(0)
+    past.note([BEFORE])
+    past.note([AFTER])
+    decided = outcome([verdict(n, WEST) for n in range(2000)])
+    for name, borders in {"lat": [0, 1], "lon": [0, 1, 5, 6]}.items():
+        for column in (name, f"true_{name}"):
+            off = random.normal(size=2000) * 10.0 ** random.integers(-8, 0, 2000)
+            decided.verdicts[column] = random.choice([*borders, np.nan], 2000) + off
+    picked = past.may_have(decided.verdicts)
+    assert np.array_equal(picked, past.ever_had(verdict_table(decided)))
+    assert 200 < picked.sum() < 1800

@@ -3,9 +3,15 @@
 import time
 
 import numpy as np
+import pytest
+from msgspec.structs import replace
 
-from tests.live.delivery.outcomes import EAST, WEST, point, without_fix
-from tests.live.gateway.rig import Stream
+from skywatch.base import edition
+from skywatch.base.packing import digest
+from skywatch.core.engine.outcome import with_verdicts
+from skywatch.formats.tick import decode_without_verdicts
+from tests.live.delivery.outcomes import EAST, WEST, outcome, point, verdict, without_fix
+from tests.live.gateway.rig import Stream, tick_entry
 from tests.live.gateway.test_queries import Api
 
 
@@ -32,3 +38,11 @@ async def test_points_resume_at_another_gateway_and_the_newest_is_in_the_traffic
     assert (await api.ask("get", "/v1/traffic"))["tracks"] == [second]
     (feature,) = (await (await gateway.get("/v1/traffic.geojson")).json())["features"]
     assert feature["properties"] == second | {"position": "tracked"}
+
+
+@pytest.mark.parametrize("in_force", [2, 3])
+def test_a_ticks_tracks_can_be_read_without_its_verdicts(monkeypatch, in_force):
+    monkeypatch.setattr(edition, "in_force", in_force)
+    decided = replace(outcome([verdict(1, WEST)]), tracks=point(1, WEST))
+    read = decode_without_verdicts(tick_entry(decided))
+    assert digest(read) == digest(with_verdicts(decided, np.zeros(0, int)))

@@ -6,15 +6,17 @@ from collections.abc import AsyncGenerator, Callable, Iterator
 from contextlib import aclosing, suppress
 from typing import Final, TypeVar
 
+import numpy as np
 import pyarrow as pa
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Registry
-from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.outcome import VERDICT, Outcome, with_verdicts
 from skywatch.core.intake.records import Batch
 from skywatch.formats.receptions import decode_aircraft
-from skywatch.formats.tick import Progress, decode_tick
+from skywatch.formats.tick import Progress, decode_tick, decode_without_verdicts
 from skywatch.history.archive.opening import Archive, Opened, Query
 from skywatch.history.archive.selection import ALWAYS, Period
 from skywatch.history.archive.sources import Sources, Unavailable
@@ -139,36 +141,52 @@ class Past:
 
         return self._tables(first, last, Query("verdicts", self._log.name, aircraft), table_of)
 
-    async def brief_verdicts(
+    def brief_verdicts(
         self,
         first: int,
         last: int,
         aircraft: Aircraft = None,
         keep: Callable[[pa.Table], Array] | None = None,
+        keep_rows: Callable[[Array], Array] | None = None,
     ) -> AsyncGenerator[pa.Table, None]:
-        """Without `receptions`. Then the archive is much quicker than the log, so it goes first.
+        """Without `receptions`. Those that `keep` does not pick may be left out.
 
-        Those that `keep` does not pick may be left out.
+        So may those that `keep_rows` does not pick, which is given a tick's own rows.
         """
+
+        def table_of(ticks: list[tuple[int, Outcome]]) -> pa.Table:
+            if keep_rows:
+                picked = keep_rows(join([each.verdicts for _, each in ticks], VERDICT))
+                own = np.split(picked, np.cumsum([len(each.verdicts) for _, each in ticks]))
+                pairs = zip(ticks, map(np.flatnonzero, own), strict=False)
+                ticks = [(number, with_verdicts(each, rows)) for (number, each), rows in pairs]
+            return ticks_table(ticks, aircraft).drop_columns("receptions")
+
         query = Query("verdicts", self._log.name, aircraft, lists=False, keep=keep)
+        return self._archive_first(first, last, query, table_of)
+
+    def tracks(self, first: int, last: int) -> AsyncGenerator[pa.Table, None]:
+        """And their track points, as `points_table` gives them."""
+        return self._archive_first(first, last, Query("tracks", self._log.name), points_table)
+
+    async def _archive_first(
+        self,
+        first: int,
+        last: int,
+        query: Query,
+        table_of: Callable[[list[tuple[int, Outcome]]], pa.Table],
+    ) -> AsyncGenerator[pa.Table, None]:
+        """For a few columns or rows the archive is much quicker than the log."""
         if (end := min(await self._archive.holds_through(query.log), last)) >= first:
             with suppress(Unavailable):
                 async with aclosing(self._archive.read(query.log, first, end, query)) as found:
                     async for opened, numbers in found:
-                        for table in _of_ticks(opened.verdicts, numbers):
+                        for table in _of_ticks(getattr(opened, query.wanted), numbers):
                             yield table
                         first = numbers.stop
-
-        def table_of(ticks: list[tuple[int, Outcome]]) -> pa.Table:
-            return ticks_table(ticks, aircraft).drop_columns("receptions")
-
         async with aclosing(self._tables(first, last, query, table_of)) as tables:
             async for table in tables:
                 yield table
-
-    def tracks(self, first: int, last: int) -> AsyncGenerator[pa.Table, None]:
-        """And their track points, as `points_table` gives them."""
-        return self._tables(first, last, Query("tracks", self._log.name), points_table)
 
     async def _tables(
         self,
@@ -178,6 +196,8 @@ class Past:
         table_of: Callable[[list[tuple[int, Outcome]]], pa.Table],
     ) -> AsyncGenerator[pa.Table, None]:
         def logged(entry: Entry) -> tuple[int, Outcome] | pa.Table:
+            if query.wanted == "tracks":
+                return entry.number, decode_without_verdicts(entry.data)
             return entry.number, decode_tick(entry.data).outcome
 
         def archived(opened: Opened, numbers: range) -> Iterator[pa.Table]:

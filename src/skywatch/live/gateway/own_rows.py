@@ -33,7 +33,7 @@ async def verdicts(
         return wanted
 
     async for log, span in _spans(history, extent, selection):
-        async for table in log.brief_verdicts(*span, selection.aircraft, keep):
+        async for table in log.brief_verdicts(*span, selection.aircraft, keep, regions.may_have):
             if table := await regions.own(log, table.filter(selection.has(table))):
                 limits_km = await _limits_km(log, table["tick"].to_numpy(), operator, registry)
                 yield _limited(table, table["resolution_km"].to_numpy() > limits_km)

@@ -61,6 +61,14 @@ class PastRegions:
         had: Array = np.any([self._has(region, table) for region in {*self._had.values()}], 0)
         return had
 
+    def may_have(self, verdicts: Array) -> Array:
+        """For each of a tick's rows, true if `ever_had` could be. It spares making their table."""
+        if any(each.has_fleets for each in self._regions.values()):
+            return np.ones(len(verdicts), bool)
+        places = {"lat": 6, "lon": 6, "true_lat": 4, "true_lon": 4}  # digits, as in that table
+        stated = {name: verdicts[name].astype(float).round(n) for name, n in places.items()}
+        return self.ever_had(pa.table(stated))
+
     async def own(self, log: Past, table: pa.Table) -> pa.Table:
         """Of verdicts or track points from that shard's log."""
         inside = {region: self._has(region, table) for region in {*self._had.values()}}
