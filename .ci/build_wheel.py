@@ -32,6 +32,7 @@ def compile_in(tree):
     for file in [*tree.glob("src/**/__pycache__/*.nb[ci]")]:
         (folder := file.parent.with_name(SHIPPED)).mkdir(exist_ok=True)
         file.rename(folder / file.name)
+    run("skywatch.cluster.supervision.compiling")
 
 
 def main(uv):

@@ -38,6 +38,24 @@ async def test_the_compile_step_is_not_repeated(tmp_path, monkeypatch, cut_power
     assert compiled == list(COMPILE_JOBS)
 
 
+@pytest.mark.parametrize("is_altered", [False, True])
+async def test_nor_is_it_done_for_a_wheel_as_it_was_built(tmp_path, monkeypatch, is_altered):
+    compiled = []
+
+    async def run_module(arguments, _log_file):
+        compiled.append(arguments[-1])
+
+    monkeypatch.setattr(compiling, "run_module", run_module)
+    monkeypatch.setattr(compiling, "_PACKAGE", tmp_path)
+    monkeypatch.setattr(compiling, "_SHIPPED_FOR", tmp_path / "compiled-for.txt")
+    (tmp_path / "run").mkdir()
+    (tmp_path / "engine.py").write_text("RULE = 1")
+    compiling.mark_as_shipped()
+    (tmp_path / "engine.py").write_text(f"RULE = {1 + is_altered}")
+    await compiling.compile_roles(tmp_path)
+    assert compiled == list(COMPILE_JOBS) * is_altered
+
+
 def test_a_copied_model_is_whole(tmp_path, cut_power):
     (tmp_path / "given").mkdir()
     (tmp_path / "given" / "model.zst").write_bytes(b"cells")
