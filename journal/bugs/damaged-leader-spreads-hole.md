@@ -24,6 +24,9 @@ The gate judged a replica by its Raft log alone, and the keeper could only hand 
 **What failed.** Barring a running server makes its routes afresh, which cuts it off for a second. We first did that at every note. `status` then passed by mistake in 3 tests of 106, since the keeper's answer was lost and silence counts as well.
 A keeper is now asked through its own server, and while all are up a damaged replica is only relieved of the lead, as before.
 
+The first cure also failed 2 runs of 35. A keeper that looked within 0.2 s of the start, before the server had opened the lane's group, found no damaged group and lifted the bar.
+The damaged replica then led for three seconds, which lost nothing but left the lane waiting. A bar is now lifted only by a decision about that group.
+
 **What is left.**
 
 - If the only whole replica is too far behind to follow from the log, and all that have the newest records are damaged, the lane waits. Either leader would lose something. `--trust-disk` on a damaged one gives up the hole.

@@ -17,7 +17,13 @@ from nats.aio.client import Client
 from skywatch.storage.log.access import Server
 from skywatch.storage.log.jetstream.connection import BROKEN
 from skywatch.storage.log.jetstream.links import Links
-from skywatch.storage.log.jetstream.system import DAMAGED, groups_held, groups_in, raft_states
+from skywatch.storage.log.jetstream.system import (
+    BARRED,
+    DAMAGED,
+    groups_held,
+    groups_in,
+    raft_states,
+)
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.elections import ask_for_votes
 from skywatch.storage.log.server.files import Position, peer_id
@@ -34,9 +40,9 @@ class Replica(NamedTuple):
 
 def must_stand(end: Position, snapshot: Position, others: Collection[Replica | None]) -> bool:
     """For a damaged replica with that log and snapshot. One that is silent is None."""
-    whole = [each.end for each in others if each and each.is_whole]
-    if any(theirs >= end for theirs in whole):
+    if any(each and each.is_whole is not False and each.end >= end for each in others):
         return False
+    whole = [each.end for each in others if each and each.is_whole]
     return any(theirs >= snapshot for theirs in whole) or all(
         each and (each.is_whole is False or each.end >= snapshot or not each.end.entries)
         for each in others
@@ -52,16 +58,18 @@ class Candidacy:
         """Repeat it for as long as any lane is noted as damaged. Raises one of BROKEN."""
         lanes, noted = await groups_held(client, self._own.name), self._disk.damaged()
         states, running = await raft_states(client, self._own.name)  # first, as leaders move on
-        damaged = {lanes[lane] for lane in lanes.keys() & noted} & states.keys()
-        others, barred = await self._others(client, damaged), set[str]()
-        for group in () if is_trusted(self._disk.folder, server.pid) else damaged:
+        # A server that has just started has yet to open some groups, and those stay as they are.
+        opened = {lanes[lane] for lane in lanes.keys() & noted} & states.keys()
+        damaged, barred = opened | groups_in(running, DAMAGED), groups_in(running, BARRED) - opened
+        others = await self._others(client, opened)
+        for group in () if is_trusted(self._disk.folder, server.pid) else opened:
             state = states[group]
             theirs = [others.get((voter, group)) for voter in state.voters - {state.id}] or [None]
             end, snapshot = Position(state.pterm, state.pindex), self._disk.snapshot_end(group)
             # Barring cuts the server off for a second. While all are well, it is soon mended.
             is_due = state.is_barred or not self._links.is_calm
             if is_due and not must_stand(end, snapshot, theirs):
-                barred.add(group)
+                barred |= {group}
                 if state.is_barred and state.leader == state.id:
                     await ask_for_votes(client, group, state.term + 1)  # so that it steps down
         reconfigure(server, lambda config: step_towards_barring(config, running, damaged, barred))
