@@ -61,9 +61,12 @@ class Inputs:
     async def step(self, clock: Callable[[], float]) -> TickInput:
         """Wait until the next tick is due. Its input stays here until `advance`."""
         while (due := self.pacer.propose(clock(), self._uptime_s())) is None:
+            polls = self.pacer.is_waiting
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_GRACE_POLL_S if self.pacer.is_waiting else None):
+                async with asyncio.timeout(_GRACE_POLL_S if polls else None):
                     await self._arrival()
+                    while polls and self.pacer.lacks_an_entry:  # so only time can make one due
+                        await self._arrival()
         return due._replace(slices=[*map(self._unpacked, due.slices)])
 
     def advance(self, now: float, consumed: Mapping[int, Consumed]) -> None:

@@ -182,6 +182,11 @@ class Pacer:
         """Whether a tick may fall due with no further input."""
         return any(log.waiting or log.reached > self.now for log in self._logs.values())
 
+    @property
+    def lacks_an_entry(self) -> bool:
+        """Whether a log that has kept up has nothing beyond the last tick."""
+        return any(abs(log.reached - self.now) <= _ROUNDING_S for log in self._logs.values())
+
     def has_room(self, ingest: int) -> bool:
         waiting = self._logs[ingest].waiting
         too_far = bool(waiting) and waiting[-1].through > self.now + READ_AHEAD_S

@@ -227,7 +227,7 @@ async def follow_slices(
     while True:
         asked_at = now()
         if (fetched := await fetch()) is not None:
-            wanted_bytes = _next_size(fetched.slices, now() - asked_at, store.bus.round_trip_s)
+            wanted_bytes = _next_size(fetched.slices, now() - asked_at, store.bus)
             for piece in fetched.slices:
                 yield Entry(first, piece, epoch=0)
                 first += 1
@@ -246,12 +246,13 @@ async def follow_slices(
             served.cancel()
 
 
-def _next_size(slices: list[bytes], waited_s: float, round_trip_s: float) -> int:
+def _next_size(slices: list[bytes], waited_s: float, bus: Bus) -> int:
     """After an answer that took this long. A thin link must still bring the next well in time."""
-    if (size := sum(map(len, slices))) < ANSWER_BYTES / SPEED:
+    if (size := sum(map(len, slices))) < ANSWER_BYTES and len(slices) < 2:  # it is not behind
         return ANSWER_BYTES
     covered_s = decode_header(slices[-1]).through - decode_header(slices[0]).since
-    growth = max(SPEED * waited_s / max(covered_s, TICK_S), 2.0 * (waited_s < 2 * round_trip_s))
+    is_mostly_distance = waited_s < 2 * bus.round_trip_s
+    growth = max(SPEED * waited_s / max(covered_s, TICK_S), 2.0 * is_mostly_distance)
     growth = min(growth, _LONGEST_ANSWER_S / max(waited_s, TICK_S))
     return min(max(int(growth * size), ANSWER_BYTES), LARGEST_ANSWER_BYTES)
 
