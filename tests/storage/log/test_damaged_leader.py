@@ -117,6 +117,23 @@ async def test_a_replica_that_is_found_damaged_gives_up_the_lead_while_another_i
         await save(ledger, saved, 1)
 
 
+@pytest.mark.parametrize("is_trimmed", [False, True])
+async def test_with_a_server_away_a_keeper_notices_records_that_go_untrimmed(servers, is_trimmed):
+    disk = Disk(servers.data_dir("a"))
+    async with (
+        asyncio.timeout(120),
+        Store.connect(servers.access, "a") as store,
+        background(supervise(servers, "a")),
+    ):
+        await save(ledger := await store.ledger("alerts"), {}, 5)
+        await servers.healthy()  # so its scrub is over
+        await (ledger.trim(4) if is_trimmed else NatsLane(store.links, LANE).purge(6))
+        servers.kill("c")
+        with suppress(TimeoutError):
+            await asyncio.wait_for(until(disk.damaged), 25 if is_trimmed else 100)
+        assert disk.damaged() == ([] if is_trimmed else [LANE])
+
+
 async def is_stuck(ledger):
     with suppress(TimeoutError):
         await asyncio.wait_for(ledger.last(), 12)  # longer than an election

@@ -29,8 +29,8 @@ class Extent(msgspec.Struct):
     messages: int = 0
 
     @property
-    def has_a_gap(self) -> bool:
-        return 0 < self.messages <= self.last_seq - self.first_seq
+    def missing(self) -> int:
+        return self.last_seq - self.first_seq + 1 - self.messages if self.messages else 0
 
 
 class RaftState(msgspec.Struct):

@@ -23,7 +23,7 @@ from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.keepers import COPYING, KEEPER_SUBJECT, is_fit_to_lead
 from skywatch.storage.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
 from skywatch.storage.log.jetstream.placement import Group, group_of, hand_over
-from skywatch.storage.log.jetstream.system import NUDGE, ask_server, extents
+from skywatch.storage.log.jetstream.system import NUDGE, Extent, ask_server, extents
 from skywatch.storage.log.server.candidacy import Candidacy
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.scrub import (
@@ -161,19 +161,24 @@ class Keeper:
 
     async def look_for_holes(self) -> None:
         """While another server is away, since it would copy any hole here on its return."""
-        links, starts = self._store.links, dict[str, int]()
+        links, settled = self._store.links, dict[str, tuple[int, int]]()
         while True:
             await asyncio.sleep(2 * _LOOK_S)
             if links.is_calm or not self._system or self._is_copying():
                 continue
             with suppress(*BROKEN):
                 for name, extent in (await extents(self._system, self._address.name)).items():
-                    lane, start = NatsLane(links, name), extent.first_seq
-                    is_new = start > starts.get(name, 1)
-                    if extent.has_a_gap or (is_new and not await begins_well(lane, self._machine)):
-                        await self._check(name, await group_of(links, name))
-                    else:
-                        starts[name] = start
+                    shape = max(extent.first_seq, 1), extent.missing
+                    if shape != settled.get(name, (1, 0)) and await self._settle(name, extent):
+                        settled[name] = shape
+
+    async def _settle(self, name: str, extent: Extent) -> bool:
+        """False if it is too early to tell. Only a lane that seems damaged is read in full."""
+        links = self._store.links
+        is_sound = not extent.missing and await begins_well(NatsLane(links, name), self._machine)
+        if is_sound is False:
+            return await self._check(name, await group_of(links, name))
+        return bool(is_sound)
 
     async def scrub(self) -> None:
         """Check every replica after each start of the server, and then daily."""

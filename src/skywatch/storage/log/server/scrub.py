@@ -41,12 +41,11 @@ async def is_whole(
     return True
 
 
-async def begins_well(lane: Lane, replica: str) -> bool:
-    """Whether it shows that only trimmed records come before its first."""
-    if not (first := await lane.read(replica, 1, 1)) or not (
-        last := await lane.read(replica, None, 1)
-    ):
-        return False
+async def begins_well(lane: Lane, replica: str) -> bool | None:
+    """Whether only trimmed records come before its first; None if it shows none."""
+    first, last = await lane.read(replica, 1, 1), await lane.read(replica, None, 1)
+    if not (first and last):
+        return None
     return first[0].position == 1 or first[0].record.number < last[0].record.floor
 
 
