@@ -94,13 +94,13 @@ In these cases two different skies give the same input, so one answer has to ser
 | a loop's next lap, heard with no counter | a copy that is one lap late | a late verdict |
 | a repeat, heard twice at once with no counter | a second radio in that feed | a late verdict |
 | a feeder that guesses an aircraft's bytes ahead of a crowd with no counters | a prompt feeder among slow ones | one verdict, on the feeder's word |
-| a steady feed's prompt copy, with no counter | a slow one, whose earlier twin is in a stalled log | a `seq` in order of arrival |
+| a steady feed's prompt copy, with no counter | a slow one, whose earlier twin is in a stalled log | a late verdict, [while a log is held](held-logs.md) |
 | a true message that leaves the crowd's track, or that only a receiver which is set aside hears | an invented one | `outvoted` |
 | a position that steps back | a slow copy from an unsteady feed | a late verdict |
 | an undated backlog of a claim that has moved along its path | one of an honest flight, heard at another time | `arrived`, and no `after_seq` |
 | a crowd with no prompt feed | a sky that is that much later | `time` is late by their least delay |
 
-One case does fall short of the promises. Bytes that first come back after more than 720 other copies are one verdict short, if only a backlog brings them, from a receiver that missed the last numbered message.
+Bytes that first come back after more than 720 other copies [need a counter that is known not to have stepped](bugs/stalled-laps-unjudged.md), if only a backlog brings them.
 
 ## What an aircraft costs in memory
 

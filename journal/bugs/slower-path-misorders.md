@@ -1,6 +1,6 @@
 # A slower second path puts messages against both orders
 
-**Limit**, for a steady feed with no counter whose earlier copy is in a stalled log. Found by an [independent check](../fault-checks.md#an-independent-check-of-4215cf8f), in which a fifth of the receivers had a second connection that was 0.3 to 1.4 s slower than their first.
+Found by an [independent check](../fault-checks.md#an-independent-check-of-4215cf8f), in which a fifth of the receivers had a second connection that was 0.3 to 1.4 s slower than their first.
 Of 229,856 messages, 22 were numbered against both orders, and nine repeats had a third `seq`. All came while a first connection's node was cut off, frozen or down, and all had a hearer with a slower path.
 Just after one repair, an aircraft's messages were dated 0.7 s early, and one had a wrong `after_seq`. Another run had 14 spare verdicts, and two receptions of repeats were exported twice.
 
@@ -82,3 +82,5 @@ A place that is behind now counts if either of the two came by an unknown path. 
 
 **The limit.** A feed that seems steady can have just become slower. Until the stalled log comes, its copy is the same as a prompt copy of the next message, and making all those late would break the promise of 99.9%.
 `test_a_copy_with_no_counter_whose_twin_is_in_a_stalled_log_is_late_unless_its_feed_is_steady` in test_order.py stages both. The benchmark counts these apart, as `order, held back`.
+
+**Cure of the rest.** The engine is now [told when a log is held](../held-logs.md), and a message with no proof of its order is then late, however steady its feed.

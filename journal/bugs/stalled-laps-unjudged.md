@@ -39,3 +39,8 @@ What is left is `test_so_it_does_if_that_receiver_missed_the_last_numbered_messa
 
 **Untried, and the likeliest cure.** Keep one memo for each aircraft and receiver: the highest counter that it has brought, and that message's `earliest`. A later counter on bytes from no later than that is another sending, whatever the ring has forgotten.
 A stalled stream's ordinary copies are all from after it, and a second connection's have lower counters. It costs a write to the table for every copy, and leaves out only a counter that has no zero.
+
+**Eighth fix.** That memo would have made every copy dearer. But what it shows is true of the receiver, whatever the aircraft: its counter had not stepped by some time after the first lap.
+The model now says until when couplings bore each zero out, in steps of 16 s. A backlog's counter is believed about bytes from before then, at no cost to other copies. The test passes, once its model says so.
+
+**Still open** for a counter that has no zero, or that was last borne out within 19 s of the first lap. No simulated world has shown either. The expected failure is that same test with no `borne_until`.

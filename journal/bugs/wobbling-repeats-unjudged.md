@@ -1,6 +1,6 @@
 # With no counters, bytes that come back with others in between are short of a verdict
 
-**Open**, until some source has counted a repeat of that aircraft. The hundred worlds of mixed faults have 37 such copies. Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
+**Open** for a loop, until some source has counted a lap of it. Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
 
 Forty aircraft hover, and their fixes wobble by 6 m. Each of 14 receivers with no counter hears half of the messages. Of 9,159 messages, two runs were 8 and 7 verdicts short.
 None was when the fixes stood still, or when the receivers had counters. Frozen or hovering aircraft whose altitude flickers by one step were 12 short in a world of 32,580 messages.
@@ -34,3 +34,10 @@ Tests: tests/core/engine/test_recurrence.py, and test_returning.py for the slow 
 that aircraft's bytes, until 10 s later. The test checks from the world's truth that every copy which still lacks a verdict is of the first kind.
 We filed this as a limit, and an independent review refused that. A late verdict for each such copy is lawful in both worlds. It is only dear, since it would judge nearly every message twice wherever a feed with no counter is seconds behind.
 The expected failure is in tests/core/engine/test_open_bugs.py.
+
+**Cured for a hover.** A timely copy with no counter now gets a late verdict if the claims are still within 55 m of its place 1.2 s later, and its bytes have had none for 2 s. That is safe in both worlds.
+Any hovering aircraft's old bytes, wherever they were from, gave 12 spare verdicts in 200 worlds of mixed faults.
+
+**Open** for a loop's first lap, if only new hearers bring it. That is 687 copies in those worlds. We tried a late verdict whenever the track was coming round to the bytes' place.
+In five of the worst worlds that took 495 copies to 419, since feeds that are far behind leave no track to go by. It also gave ten spare verdicts on aircraft that repeated nothing, so it was not kept.
+The checker counts these copies apart, under a ceiling. test_recurrence.py stages both worlds, and the lap is an expected failure in test_open_bugs.py.

@@ -5,6 +5,7 @@ old generation ends with a seal. A reader finishes all of those logs before it s
 generation's from their first entries, and so sees every aircraft's verdicts in order.
 """
 
+import math
 from typing import Final
 
 import msgspec
@@ -83,6 +84,7 @@ class Progress(msgspec.Struct, frozen=True):
     engine: str = "2"  # the version that decided the tick; the first two did not say
     terms: Terms | None = None  # those versions saved none
     report: Report | None = None
+    held_from: float = math.inf  # a log may hold input from then on, that no tick has taken
 
     @property
     def review(self) -> Review:
@@ -103,11 +105,6 @@ class Progress(msgspec.Struct, frozen=True):
     def overdue(self) -> bool:
         """That is so of several, so a message that more than one heard may be late too."""
         return self.now < self.overdue_until
-
-    @property
-    def complete_through(self) -> float:
-        """Every reception up to this time has been given to the engine, from every log."""
-        return min([self.now, *(read.through for read in self.consumed.values())])
 
 
 class SavedTick(msgspec.Struct, frozen=True):

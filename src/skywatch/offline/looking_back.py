@@ -77,10 +77,16 @@ class Reviewed(Engine):
     review = NO_REVIEW
 
     def tick(
-        self, batch: Batch, model: Model, now: float, issued: float, review: Review | None = None
+        self,
+        batch: Batch,
+        model: Model,
+        now: float,
+        issued: float,
+        review: Review | None = None,
+        held_from: float = math.inf,
     ) -> tuple[Outcome, Training]:
         review, self.review = review or self.review, NO_REVIEW
-        return super().tick(batch, model, now, issued, review)
+        return super().tick(batch, model, now, issued, review, held_from)
 
     @property
     def due(self) -> float:
@@ -98,9 +104,15 @@ class LookingBack(Reviewed):
         self.looks = Looks()
 
     def tick(
-        self, batch: Batch, model: Model, now: float, issued: float, review: Review | None = None
+        self,
+        batch: Batch,
+        model: Model,
+        now: float,
+        issued: float,
+        review: Review | None = None,
+        held_from: float = math.inf,
     ) -> tuple[Outcome, Training]:
-        outcome, training = super().tick(batch, model, now, issued, review)
+        outcome, training = super().tick(batch, model, now, issued, review, held_from)
         self.looks.keep(now, batch, outcome)
         if len(owed := self.owed_looks()):
             self.review = Review(now, asyncio.run(self.looks.take(owed, model)))

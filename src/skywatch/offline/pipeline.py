@@ -83,9 +83,9 @@ class Pipeline:
     def _judge_all(self, ticks: Iterable[tuple[float, Array]]) -> Iterator[Outcome]:
         return (self.judge(self.intake.take(frames, now), now) for now, frames in ticks)
 
-    def judge(self, batch: Batch, now: float) -> Outcome:
+    def judge(self, batch: Batch, now: float, held_from: float = math.inf) -> Outcome:
         """One tick of the engine and of learning."""
-        outcome, training = self._engine.tick(batch, self.model, now, now)
+        outcome, training = self._engine.tick(batch, self.model, now, now, held_from=held_from)
         # In the cluster a version must be saved before use, so it misses the next tick. Here too.
         if self._published:
             self.model, self._published = self.model.with_parts(**self._published), {}

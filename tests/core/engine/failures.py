@@ -5,7 +5,7 @@ import numpy as np
 
 from skywatch.base.records import join
 from skywatch.core.engine.tables import verdict_table
-from skywatch.core.intake.records import BACKLOG, CLOCKED, empty_batch, joined
+from skywatch.core.intake.records import BACKLOG, CLOCKED, TICK_S, empty_batch, joined
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.simulation import START
 from tests.core.engine.worlds import table
@@ -19,6 +19,7 @@ def healthy(world, frames):
 
 def frozen(world, frames):
     """It reads its sockets when it thaws, so only the counters show how old the frames are."""
+    world.stalled_until = RETURNS + 0.5
     held = (frames["server_time"] > FAILS) & (frames["server_time"] < RETURNS)
     frames["server_time"][held] = RETURNS + frames["receiver"][held] / 200
     thawing = (frames["server_time"] < RETURNS + 0.25) & ~held & (frames["server_time"] > FAILS)
@@ -33,6 +34,7 @@ def cut_off(world, frames):
     held, batches[first:last] = batches[first:last], [empty_batch()] * (last - first)
     for tick, start in enumerate(range(0, len(held), 20), last):
         batches[tick] = joined([batches[tick], *held[start : start + 20]])
+    world.stalled_until = world.times[tick + 1]
     return batches
 
 
@@ -51,7 +53,7 @@ def restarting(world, frames):
 
 def newcomer(world, frames):
     """Its feeders connect to a frozen node, and leave before it thaws. It cannot date that."""
-    times = frames["server_time"]
+    times, world.stalled_until = frames["server_time"], RETURNS + 0.5
     held = frames[(times > FAILS) & (times < FAILS + 40)]
     held["server_time"] = RETURNS + held["receiver"] / 200
     before = world.take_in(frames[times <= FAILS], connection=1)
@@ -76,12 +78,16 @@ def run(world, fault, both):
     """
     failing = (world.frames["receiver"] % 3 == 0) | (fault is restarting)
     sound = world.frames if both else world.frames[~failing]
+    world.stalled_until = 0.0
     other = world.frames.copy() if both else world.frames[failing]
     other["id"] += len(world.frames)
     other["server_time"] += 0.003
     batches = [*map(joined, zip(world.take_in(sound), fault(world, other), strict=True))]
     pipeline = Pipeline(world.model)
-    outcomes = [pipeline.judge(batch, now) for batch, now in zip(batches, world.times, strict=True)]
+    outcomes = [
+        pipeline.judge(batch, now, FAILS - TICK_S if FAILS <= now < world.stalled_until else now)
+        for batch, now in zip(batches, world.times, strict=True)
+    ]
     return as_tables(world, batches, outcomes)
 
 
@@ -127,8 +133,7 @@ create table paired as
     select v.*, s.time as sent, s.error_m, first.* exclude (bytes)
     from verdicts v join sent s using (bytes) join counts c using (bytes)
     join (
-        select bytes, min(server_time) as seen, arg_min(given, server_time) as seen_given,
-            min(given) as given, max(clock) > 0 as clocked
+        select bytes, min(server_time) as seen, min(given) as given, max(clock) > 0 as clocked
         from copies group by bytes
     ) as first using (bytes)
     where c.sent = 1 and revision = 0;

@@ -30,6 +30,7 @@ SKY = replace(
 )
 SECONDS = np.arange(SKY.duration_s + 10.0)
 NODES = 3
+CUT, HEALED, DRAINED = 500, 700, 710  # ticks
 
 
 def _wandering(random, most_s, step_s):
@@ -171,7 +172,7 @@ def batches_of(world, mixture):
     world.times = (START + TICK_S * np.arange(1, ticks)).round(3)
     by_node = [list(log) for log in zip(*logs(world.times, frames, numbers, nodes), strict=True)]
     if mixture.cut:
-        first, last, log = 500, 700, by_node[0]
+        first, last, log = CUT, HEALED, by_node[0]
         held, log[first:last] = log[first:last], [empty_batch()] * (last - first)
         for tick, start in enumerate(range(0, len(held), 20), last):
             log[tick] = joined([log[tick], *held[start : start + 20]])
@@ -196,7 +197,11 @@ def outcomes_of(mixture, world, batches):
     for tick, (batch, now) in enumerate(zip(batches, world.times, strict=True)):
         if mixture.failover and tick == 600:
             pipeline.fail_over(now)
-        yield pipeline.judge(batch, now)
+        yield pipeline.judge(batch, now, held_from(mixture, world, tick))
+
+
+def held_from(mixture, world, tick):
+    return world.times[CUT - 1 if mixture.cut and CUT <= tick < DRAINED else tick]
 
 
 def run(mixture, world=None):
@@ -224,8 +229,10 @@ def untaught_verdicts(seeds=(8023, 8036, 8021)):
         zeros = (counted["server_time"] - counted["clock"] / COUNTS_PER_S)[first]
         radios["zero"][rows], radios["zero_ends"][rows] = zeros.round(2), START + 1000
         radios["delay_spread_s"], radios["queued"][rows[::3]] = 0.1, 30
-        ticks = zip(batches_of(world, mixture), world.times, strict=True)
-        outcomes = [engine.tick(batch, world.model, now, now)[0] for batch, now in ticks]
+        outcomes = []
+        for tick, batch in enumerate(batches_of(world, mixture)):
+            now, held = world.times[tick], held_from(mixture, world, tick)
+            outcomes.append(engine.tick(batch, world.model, now, now, held_from=held)[0])
         yield from verdict_table(*outcomes).to_pylist()
 
 
@@ -281,19 +288,14 @@ AMBIGUOUS = """counterless and (
     or bytes[3:8] in (select bytes[3:8] from counts where sent > 1)
 )"""
 """Bytes of which a copy has no counter, and may be of a repeat for all that it shows."""
-MISORDERED = """
-    select distinct a.id from paired a join paired b using (aircraft)
-    where a.seq > b.seq and b.sent > a.sent and b.seen >= a.seen + 0.1
-    and {} (a.seen_given > a.issued and not exists (
-        from copies c where c.bytes = a.bytes and clock > 0 and c.given <= a.issued
-    ))"""
-"""A copy is *held back* if it was first, but still in a stalled log while no counter had come."""
 WRONG = {
     "short": BREACHES["no verdict"],
     "second seq": "from counts where numbered > sent and (sent = 1 or not counterless)",
     "spare": f"from counts where judged > if({AMBIGUOUS}, copies, sent)",
     "2 s unjudged": "from silent where not unshown",
-    "order": MISORDERED.format("not"),
+    "order": """
+        select distinct a.id from paired a join paired b using (aircraft)
+        where a.seq > b.seq and b.sent > a.sent and b.seen >= a.seen + 0.1""",
     "by counter": BREACHES["a seq against one connection's counter"],
     "after_seq": f"select distinct id from ({BREACHES['a wrong after_seq']})",
     "seq skipped": BREACHES["a seq skipped or used twice"],
@@ -311,7 +313,6 @@ WRONG = {
 }
 """Each finds the breaches of one promise. Whatever its basis, no `time` may be `early`."""
 COSTS = {
-    "order, held back": MISORDERED.format(""),
     "2 s, unshown": "from silent where unshown",
     "uncounted twice": f"from counts where sent = 1 and judged > 1 and {AMBIGUOUS}",
     "unjudged repeats": "select unnest(range(judged, sent)) from counts",

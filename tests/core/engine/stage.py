@@ -53,6 +53,7 @@ class Stage:
         self.model.radios[["zero", "zero_ends"]] = T0 - 1000, T0 + 100_000
         self.trust_clocks()
         self.frames = []
+        self.held_from = math.inf  # from then on, a log is passed over
         self._rows, self._squitters = [], []
         self._rng = np.random.default_rng(1)
 
@@ -151,7 +152,8 @@ class Stage:
     def run(self):
         self.engine = LookingBack()
         self.outcomes = [
-            self.engine.tick(batch, self.model, now, now)[0] for now, batch in self.batches()
+            self.engine.tick(batch, self.model, now, now, held_from=self.held_from)[0]
+            for now, batch in self.batches()
         ]
         self.incidents = [change for o in self.outcomes for change in o.incidents]
         return verdict_table(*self.outcomes).to_pylist()

@@ -145,7 +145,8 @@ def test_a_spoof_is_alerted_though_two_others_hold_the_tracks_of_its_address(bea
         stage.fly(start_s, 40, place, place)
     for t in np.arange(20, 40, beat_s):
         stage.send(t, cruise(t, north_km=20), cruise(t))
-    (alert,) = opened(stage.run())
+    stage.run()
+    (alert,) = opened(stage)
     assert alert.issued - T0 < by_s
     assert holds_truth(alert)
 

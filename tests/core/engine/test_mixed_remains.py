@@ -64,7 +64,11 @@ def test_rough_times_outvote_no_honest_message(mixture):
     assert not any(count(mixture, {"outvoted": COSTS["outvoted"]}).values())
 
 
-@pytest.mark.xfail(reason="mixed-faults-remain", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("seed", [50313, 50394, 60415, 60272, 60314])
+@pytest.mark.parametrize("seed", [50313, 50394, 60415, 60272, 60314, 60034, 60134, 60049])
 def test_nor_is_one_where_steps_queues_and_stalled_logs_meet(seed):
+    assert not any(count(draw(seed), WRONG).values())
+
+
+@pytest.mark.parametrize("seed", [60260, 60413, 60036, 50407])
+def test_steps_in_queues_give_no_false_time_and_no_false_alert(seed):
     assert not any(count(draw(seed), WRONG).values())

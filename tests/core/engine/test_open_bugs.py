@@ -1,17 +1,12 @@
 """Wrong answers that are known and not cured. Each has a file of its name in journal/bugs."""
 
-from dataclasses import replace
-
 import pytest
 
 from benchmarks import unkind
-from tests.core.engine.failures import healthy, run
-from tests.core.engine.mixtures import WRONG, count, draw, with_dates
-from tests.core.engine.test_promises import BREACHES, THIN
+from tests.core.engine.test_recurrence import heard_again, looping
 from tests.core.engine.test_sick_clocks import assert_inside
 from tests.core.engine.test_time_basis import queued, told
 from tests.core.engine.test_tracks import ALL_DIRECT
-from tests.core.engine.worlds import World, repeating, wobbling
 
 
 def is_open(bug):
@@ -19,16 +14,8 @@ def is_open(bug):
 
 
 @is_open("wobbling-repeats-unjudged")
-def test_with_no_counters_wobbling_bytes_get_a_verdict_every_2_s_from_their_first_repeat():
-    world = World(replace(THIN, clocks="missing", seed=401, world_seed=401))
-    db = with_dates(run(repeating(world, wobbling), healthy, both=False), world)
-    assert not db.sql(BREACHES["heard for over 2 s with no verdict"]).fetchall()
-
-
-@is_open("mixed-faults-remain")
-@pytest.mark.parametrize("seed", [60260, 60413, 60036])
-def test_mixed_faults_give_no_false_time_and_no_false_alert(seed):
-    assert not any(count(draw(seed), WRONG).values())
+def test_with_no_counters_a_first_lap_that_only_a_new_hearer_brings_gets_a_verdict():
+    assert len(heard_again(looping, 3, sent_s=13).run()) == 21
 
 
 @is_open("radios-pause-alike")

@@ -391,7 +391,7 @@ def test_a_twins_message_from_a_moment_later_does_not_pass_one_that_a_stalled_no
 ):
     """Its receivers' times are 10 ms early, and the other's first copy is in the stalled log."""
     stage, other = Stage(), passing_by(40, 30)
-    stage.model.radios["delay_s"][4:7] = 0.01
+    stage.model.radios["delay_s"][4:7], stage.held_from = 0.01, T0 + 10
     stage.fly(0, 10, by=range(3)).fly(0.25, 10, other, other, hearers)
     stage.send(10, cruise(10), cruise(10), range(3), late_s=late_s)
     stage.send(10.005, other(10), other(10), hearers, odd=0, late_s=0.15)
@@ -448,17 +448,18 @@ def test_a_time_is_that_of_sending_only_if_a_zero_and_a_second_sign_give_it(how,
     assert (round(verdict["time"] - T0), verdict["time_basis"]) == (time, basis)
 
 
-@pytest.mark.parametrize(("spread_s", "seq"), [(0.02, 22), (np.inf, None)], ids=["steady", "new"])
-def test_a_copy_with_no_counter_whose_twin_is_in_a_stalled_log_is_late_unless_its_feed_is_steady(
-    spread_s, seq
+@pytest.mark.parametrize("spread_s", [0.02, np.inf], ids=["steady", "new"])
+@pytest.mark.parametrize(("held_from", "seq"), [(T0 + 9, None), (np.inf, 22)])
+def test_a_copy_with_no_counter_is_late_if_a_stalled_log_may_hold_its_twin(
+    spread_s, held_from, seq
 ):
-    """A limit. Until that log comes, a prompt copy of the next message is the same."""
+    """A prompt copy of the next message is the same. With no log stalled, it did come last."""
 
     def world(sent_s):
         stage, place = Stage(), cruise(0, north_km=0.02)
         for t in np.arange(0, 10.5, 0.5):
             stage.send(t, cruise(t / 100), cruise(0), range(3), alt_m=10_000 + 10 * t)
-        stage.model.radios["delay_spread_s"][7] = spread_s
+        stage.model.radios["delay_spread_s"][7], stage.held_from = spread_s, held_from
         stage.send(sent_s, place, place, [7], odd=1, late_s=10.5 - sent_s, clocked=False)
         stage._rows[-1] = (*stage._rows[-1][:2], 0, *stage._rows[-1][3:])
         return stage

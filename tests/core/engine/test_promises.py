@@ -49,8 +49,7 @@ BREACHES = {
         having max(seq) != count(*) or count(distinct seq) != count(*)""",
     "after a message that was both sent and seen later": """
         select a.id, b.id from paired a join paired b using (aircraft)
-        where a.seq > b.seq and b.sent > a.sent and b.seen >= a.seen + 0.1
-        and (a.clocked or a.seen_given <= a.issued)  -- else nothing could have shown it""",
+        where a.seq > b.seq and b.sent > a.sent and b.seen >= a.seen + 0.1""",
     "a seq against one connection's counter": """
         select v.id from (select *, unnest(receptions) as used from verdicts) v
         join copies c on c.id = used where revision = 0 and seq is not null and flags & 9 = 1
@@ -81,9 +80,8 @@ BREACHES = {
 }
 TOLD = """
     select avg((after_seq is not null)::int) from verdicts
-    where seq is null and bytes in (select bytes from copies where flags & 5 != 4)
-    and (len(receptions) > 1 or aircraft not in (select bytes[3:8] from counts where sent > 1))"""
-"""Of those that can have two signs: a counter, and another or a place that keeps moving."""
+    where seq is null and bytes in (select bytes from copies where flags & 5 != 4)"""
+"""Of those that some copy dates. An undated message's place proves no `after_seq`."""
 EARLY = "from paired where time < sent - if(time_basis = 'sent', 1, 0)"
 
 

@@ -8,7 +8,6 @@ import pytest
 
 from skywatch.core.intake.records import BACKLOG
 from tests.core.engine.failures import frozen, healthy, newcomer, run
-from tests.core.engine.mixtures import with_dates
 from tests.core.engine.stage import T0, Stage, cruise, first, near
 from tests.core.engine.test_promises import BREACHES, THIN
 from tests.core.engine.test_repeats import assert_alike, judged, still, without_counters
@@ -71,21 +70,24 @@ def test_a_slow_copy_from_before_a_freeze_is_not_taken_for_a_repeat():
     assert judged(without_counters(stage).run()) == sent
 
 
-@pytest.mark.parametrize(("path", "sent_s"), [(looping, 3), (wobbling_once, 7)])
-def test_with_no_counters_a_first_repeat_that_only_a_new_hearer_brings_gets_no_verdict(
-    path, sent_s
+def heard_again(path, first_s, sent_s):
+    """At 13 s, a new hearer with no counter brings the bytes that were first sent at `first_s`."""
+    stage = Stage().fly(0, 10, path, path, by=[0, 1], clocked=False)
+    how = {"odd": 0, "late_s": 13 - sent_s, "clocked": False}
+    stage.send(sent_s, path(first_s), path(first_s), [5], **how)
+    return without_counters(stage)
+
+
+@pytest.mark.parametrize(("path", "sent_s", "more"), [(looping, 3, 0), (wobbling_once, 7, 1)])
+def test_with_no_counters_a_first_repeat_that_only_a_new_hearer_brings_is_judged_in_a_hover(
+    path, sent_s, more
 ):
-    """A limit: its slow copy of the first sending is the same, and far likelier."""
-
-    def world(t):
-        stage = Stage().fly(0, 10, path, path, by=[0, 1], clocked=False)
-        how = {"odd": 0, "late_s": 13 - t, "clocked": False}
-        stage.send(t, path(sent_s), path(sent_s), [5], **how)
-        return without_counters(stage)
-
-    slow, again = world(sent_s), world(13)
+    """Its slow copy of the first sending is the same. Unless it hovers, that is far likelier."""
+    slow, again = heard_again(path, sent_s, sent_s), heard_again(path, sent_s, 13)
     assert_alike(slow, again)
-    assert judged(again.run()) == Counter(again.frames[:20]) and not again.incidents
+    verdicts = again.run()
+    assert judged(verdicts) == Counter(again.frames[: 20 + more]) and not again.incidents
+    assert judged(first(verdicts)) == Counter(again.frames[:20])
 
 
 def test_a_counter_that_does_not_yet_date_its_copies_still_counts_them():
@@ -147,12 +149,10 @@ def test_an_undated_lap_adds_no_verdict_if_its_receiver_has_heard_no_more_laps_t
     assert judged(third.run()) == Counter(third.frames[:30])
 
 
-def test_with_no_counters_wobbling_bytes_get_a_verdict_every_2_s_once_any_repeat_is_counted():
+def test_with_no_counters_wobbling_bytes_get_a_verdict_every_2_s_from_their_first_repeat():
     world = World(replace(THIN, clocks="missing", seed=401, world_seed=401))
     db = run(repeating(world, wobbling), healthy, both=False)
-    silent = with_dates(db, world).sql(BREACHES["heard for over 2 s with no verdict"])
-    excused = db.sql("select id from silent where unshown").fetchall()
-    assert set(silent.select("id").fetchall()) <= set(excused) and len(excused) <= 4
+    assert not db.sql(BREACHES["heard for over 2 s with no verdict"]).fetchall()
 
 
 @pytest.mark.parametrize("counters", [True, False])

@@ -210,10 +210,14 @@ def test_so_it_does_in_a_backlog_that_nothing_dates():
     assert judged(stage.run()) == Counter(stage.frames)
 
 
-@pytest.mark.xfail(reason="stalled-laps-unjudged", strict=True, raises=AssertionError)
-def test_so_it_does_if_that_receiver_missed_the_last_numbered_message():
+UNPROVEN = pytest.mark.xfail(reason="stalled-laps-unjudged", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("borne_until", [T0 + 48, pytest.param(0, marks=UNPROVEN)])
+def test_so_it_does_if_that_receiver_missed_the_last_numbered_message(borne_until):
     stage = Stage().fly(0, 50).fly(50, 100, by=range(1, 8))
     for t in np.arange(0, 5, 0.5):
         how = {"late_s": 20, "clocked": False, "flags": BACKLOG, "odd": int(2 * t) % 2}
         stage.send(100 + t, cruise(t), cruise(t), [0], **how)
+    stage.model.radios["borne_until"][0] = borne_until  # by its last couplings
     assert judged(stage.run()) == Counter(stage.frames)

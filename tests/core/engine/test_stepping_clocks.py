@@ -82,6 +82,5 @@ def test_copies_that_are_delayed_separately_are_no_step_of_the_crowd(seed):
     assert np.count_nonzero(pipeline.model.radios["zero_since"]) < 3
 
 
-@pytest.mark.xfail(reason="steps-in-queues-convict", strict=True, raises=AssertionError)
 def test_counters_that_all_step_back_in_a_queue_convict_nobody():
     assert count(draw(32365), {"false": WRONG["false alert"]}) == {"false": 0}

@@ -89,16 +89,13 @@ def test_a_prompt_counter_dates_a_message_before_any_arrival_however_slow_its_fe
     assert verdict["time_basis"] == "sent" and 9.99 < verdict["time"] - T0 < 10.01
 
 
-SLOW_GROUP = pytest.mark.xfail(reason="slow-group-says-sent", strict=True, raises=AssertionError)
-
-
 @pytest.mark.parametrize(
     "mixture",
     [
         Mixture(110065, "steady", 0.3, np.inf, 0.5, "sound", "looping", True, True, 1.0),
         Mixture(110079, "slipping", 0.3, 20.0, 0.5, "sound", "moving", True, False, 1.0),
         draw(50184),
-        pytest.param(draw(50266), marks=SLOW_GROUP),
+        draw(50266),
     ],
     ids=["a slow majority", "unseen steps in a queue", "a stale voter", "a slow group alone"],
 )

@@ -227,7 +227,7 @@ def test_every_tick_is_partial_until_a_backlog_is_judged_even_across_a_takeover(
         return [tick.progress for tick in cluster.ticks()]
 
     ticks = simulate(scenario, 2)
-    caught_up = next(t.now for t in ticks if t.now > START + 20 and t.complete_through > t.now - 1)
+    caught_up = next(t.now for t in ticks if t.now > START + 20 and t.held_from > t.now - 1)
     held = [tick for tick in ticks if caught_up <= tick.now <= caught_up + LONGEST_HOLD_S]
     assert max(after.issued - before.issued for before, after in pairwise(held)) > 0.9
     assert all(tick.partial for tick in held) and not ticks[-1].partial

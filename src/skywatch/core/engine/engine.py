@@ -1,5 +1,6 @@
 """The engine. It has no sockets, disks or clocks: the cluster, `score` and `replay` all run it."""
 
+import math
 from collections.abc import Iterable
 from typing import Self
 
@@ -61,18 +62,25 @@ class Engine:
         self._out = new_output(0, 0, 0)
 
     def tick(
-        self, batch: Batch, model: Model, now: float, issued: float, review: Review = NO_REVIEW
+        self,
+        batch: Batch,
+        model: Model,
+        now: float,
+        issued: float,
+        review: Review = NO_REVIEW,
+        held_from: float = math.inf,
     ) -> tuple[Outcome, Training]:
         """Take in a batch and judge what is ready.
 
         The input may be of any age. `now` is the time that the prompt part of it has reached, and
         `issued` is the wall clock. `review` is the result of the `owed_looks` of an earlier tick.
+        All that arrived before `held_from` has been given, and a stalled log may hold the rest.
         """
         self._use(model)
         receptions, slots = by_aircraft(batch.receptions, self._roster)
         self._now, batch = now, batch._replace(receptions=receptions)
         self.listening.update(batch.uptimes, len(model.clocks))
-        tick = self._tick_at(model, now, issued)
+        tick = self._tick_at(model, now, issued, held_from)
         picked = np.empty(len(receptions) * self.teaches, bool)
         pick_for_couplings(receptions[: len(picked)], self._shares, picked)
         copies = receptions.compress(picked)  # before they are redated
@@ -167,15 +175,15 @@ class Engine:
         self._tracker = rehearsal._tracker
         if model := rehearsal._model:
             self._use(model)
-            tick = self._tick_at(model, self._now, self._now)
+            tick = self._tick_at(model, self._now, self._now, math.inf)
             self._group(*by_aircraft(receptions, self._roster), tick)
         take_evidence(self._roster, rehearsal._roster, self._now)
 
-    def _tick_at(self, model: Model, now: float, issued: float) -> Tick:
+    def _tick_at(self, model: Model, now: float, issued: float, held_from: float) -> Tick:
         return Tick(
             float(now), float(issued), model.sites.places, model.all_clocks, self._feeds,
             self.listening.spans, self._crowd, self._scratch, model.zones, self._delays,
-            self.teaches,
+            self.teaches, float(held_from),
         )  # fmt: skip
 
     def _use(self, model: Model) -> None:

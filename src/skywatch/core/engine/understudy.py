@@ -4,6 +4,7 @@ What the ticks said gives every `seq` and incident, and which messages have been
 on their input, which nobody hears, gives the evidence and the messages that are still waiting.
 """
 
+import math
 from collections import deque
 from typing import Final, NamedTuple, Self
 
@@ -44,10 +45,16 @@ class Understudy(Engine):
         return engine
 
     def tick(
-        self, batch: Batch, model: Model, now: float, issued: float, review: Review = NO_REVIEW
+        self,
+        batch: Batch,
+        model: Model,
+        now: float,
+        issued: float,
+        review: Review = NO_REVIEW,
+        held_from: float = math.inf,
     ) -> tuple[Outcome, Training]:
         if not self._foretold:
-            return super().tick(batch, model, now, issued, review)
+            return super().tick(batch, model, now, issued, review, held_from)
         self.rehearse(batch, model, now, issued, review)
         self.keep_up(outcome := self._foretold.popleft())
         if not self._foretold:

@@ -99,12 +99,13 @@ def _judge_if_next(
     if not message.placed:
         proofs.take_in_again(message, sky.copies, tick.feeds)
         order = precedence.order_to_last(aircraft, message, sky.copies)
+        follows = precedence.follows_last(aircraft, message, order, sky)
         if count < len(line):
             aside.outvote_before(sky, slot, line, message, open_, tick, work, out)
         time = message.claim.time
         ordering.fix_time(sky, aircraft, message, open_)
         redating.note_numbered(aircraft, message)
-        precedence.note_numbered(aircraft, message, order)
+        precedence.note_numbered(aircraft, message, follows)
         if message.claim.time != time:
             tracking.fit(tracks, message)
         if tracking.place(aircraft, tracks, sky.messages, index, open_, tick, work):

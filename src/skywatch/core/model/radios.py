@@ -55,6 +55,9 @@ ADVICE: Final = {
 }
 """What each state means, in words for the receiver's volunteer."""
 
+YOUNG_ROUNDS: Final = 10
+"""A zero whose `young` is more than this was found in a small group just now, and is doubted."""
+
 _NAMED: Final = 5
 
 RADIO = np.dtype(
@@ -63,6 +66,7 @@ RADIO = np.dtype(
         ("zero", "f8"),  # Unix time at which its counter read 0, if it is coupled; or else 0
         ("zero_since", "f8"),  # that holds for the copies that came between these server times
         ("zero_ends", "f8"),
+        ("borne_until", "f8"),  # a time by it, until which couplings showed that it had not stepped
         ("doubted_until", "f8"),  # 0, unless it was raised on a guess and so proves no time
         ("floor", "f8"),  # of the path that `delay_s` is for (paths.py); NaN with no counter
         ("connection", "i4"),  # of that path
@@ -103,7 +107,7 @@ def remap(radios: Array, old_rows: Array) -> Array:
     carried["delay_s"], carried["delay_spread_s"] = 0.0, np.inf  # a feed may take another route now
     carried["floor"], carried["connection"] = np.nan, ANY_CONNECTION
     carried[["behind_s", "zero", "zero_since", "zero_ends", "doubted_until", "queued"]] = 0
-    carried["young"] = 0
+    carried[["young", "borne_until"]] = 0
     return carried
 
 

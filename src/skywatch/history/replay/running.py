@@ -66,7 +66,9 @@ class _Run:
         batch, self._owed, progress = joined([self._owed, batch]), empty_batch(), summary.progress
         model = await self._tape.model(progress.calibration)
         await asyncio.sleep(0)  # so that reading ahead goes on
-        return self._engine.tick(batch, model, progress.now, progress.issued, progress.review)[0]
+        return self._engine.tick(
+            batch, model, progress.now, progress.issued, progress.review, progress.held_from
+        )[0]
 
 
 async def replay(

@@ -106,6 +106,7 @@ class ShardState:
 
     def _progress_after(self, due: TickInput, clock: float, report: Report | None) -> Progress:
         last, judged_by = self._announced, due.now + DOUBT_S
+        held_from = min([due.now, *(read.through for read in due.consumed.values())])
         return Progress(
             due.now,
             max(clock, due.now, self.progress.issued),
@@ -116,6 +117,7 @@ class ShardState:
             overdue_until=judged_by if due.lagging > 1 else last.overdue_until,
             engine=ENGINE_VERSION,
             report=report,
+            held_from=min(held_from, last.held_from) if due.lagging else held_from,
         )
 
     async def decide(
@@ -151,7 +153,9 @@ class ShardState:
         if self._keep is not everyone:
             batch = batch.only(self._keep)
         broken = self.engine.broken_ticks
-        results = self.engine.tick(batch, model, progress.now, progress.issued, progress.review)
+        results = self.engine.tick(
+            batch, model, progress.now, progress.issued, progress.review, progress.held_from
+        )
         _BROKEN_TICKS.inc(self.engine.broken_ticks - broken)
         return results
 

@@ -47,8 +47,9 @@ def outvote_before(
             outvoting.doubt(aircraft, message, tick.now)
         # A numbered verdict names the open incident, whose alerts would follow it anywhere.
         late = message.dissents and aircraft.incident.began != 0
+        late |= tick.held_from < message.first_seen  # an earlier one may have come unseen
         order = precedence.order_to_last(aircraft, message, sky.copies)
-        late = late or precedence.is_overtaken(aircraft, message, order, tick.now)
+        late = late or precedence.is_overtaken(aircraft, message, order, sky, math.inf)
         late = late or _passes_any(sky, message, open_)
         late = late or _passes_any(sky, message, line[place + 1 : place + _NEIGHBOURS])
         _answer(sky, slot, line, place, late, tick, work, out)
@@ -97,7 +98,7 @@ def _passes_any(sky: Sky, message: Message, others: Array) -> bool:
     for index in others:
         other = sky.messages[index]
         waiting = not other.judged and other.role in (Role.IN_LINE.value, Role.CONTESTED.value)
-        sooner = precedence.first_arrival(other) + precedence.TOGETHER_S <= message.first_seen
+        sooner = other.first_seen + precedence.TOGETHER_S <= message.first_seen
         shown = proofs.until(message) + precedence.AT_ONCE_S < other.earliest
         sooner = sooner and not shown
         if waiting and (sooner or precedence.shown_order(other, message, sky.copies) > 0):
@@ -133,7 +134,7 @@ def _answer(
         chains.remember(
             sky, aircraft, chains.DOUBTFUL, verdict, claim.time, tick.now, work.entries[0]
         )
-        precedence.note_numbered(aircraft, message, int(proofs.is_proven(message)))
+        precedence.note_numbered(aircraft, message, proofs.is_proven(message))
         aircraft.next_seq += 1
     message.role = Role.ANSWERED.value
 

@@ -46,6 +46,7 @@ class Tick(NamedTuple):
     zones: Array
     delays: Array  # see `tracking.lateness`
     teaches: bool  # samples are wanted
+    held_from: float  # a stalled log may hold what arrived from then on
 
 
 @by_reference

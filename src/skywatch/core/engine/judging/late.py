@@ -12,7 +12,7 @@ from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.outcome import UNTOLD, Verdict
 from skywatch.core.engine.sequencing import proofs
 from skywatch.core.engine.sequencing.history import chains, hindsight
-from skywatch.core.engine.sequencing.records import NONE, Message, Role
+from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, Message, Role, is_among_proven
 
 
 @inner
@@ -25,7 +25,7 @@ def issue_late(
     gap = hindsight.find_gap(sky.pages, aircraft, message, work, within_s)
     ahead = math.isnan(gap.placed) and gap.after in (NONE, len(gap.entries)) and message.lead_s > 0
     placed = aircraft.last_time + message.lead_s if ahead else gap.placed
-    sure = gap.on_path and aircraft.unproven_until < placed
+    sure = gap.on_path and is_among_proven(aircraft, placed, placed + SETTLE_S)
     message.timed = proofs.bears_out(message, placed, sure)
     after_seq = hindsight.after_seq(gap, aircraft, message)
     lat, lon = hindsight.decode(gap, message.body)

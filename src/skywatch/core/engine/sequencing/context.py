@@ -13,7 +13,7 @@ from skywatch.core.engine.sequencing.history.pages import Cursor, Entry, Page
 from skywatch.core.engine.sequencing.identity.memos import Memo
 from skywatch.core.engine.sequencing.records import Aircraft, Footing, Message, Track
 from skywatch.core.model.model import Model
-from skywatch.core.model.radios import is_set_aside
+from skywatch.core.model.radios import YOUNG_ROUNDS, is_set_aside
 
 UNKNOWN_SPREAD_S = 0.6  # of a feed whose delay is not learned yet, and may be 2 s
 BLOCK = 64
@@ -51,6 +51,7 @@ class Feed(Row):
     floor: Float64
     connection: Int32
     zero_ends: UInt32
+    borne_until: UInt32
     delay_s: Float32
     spread_s: Float32
     behind_s: Float32
@@ -86,11 +87,13 @@ def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, first_rows: Array) ->
         feed.spread_s = spread_s if spread_s < np.inf else UNKNOWN_SPREAD_S
         feed.zero, feed.queued, feed.young = radio.zero, radio.queued, radio.young != 0
         feed.zero_since, feed.zero_ends = radio.zero_since, int(radio.zero_ends)
+        feed.borne_until = int(radio.borne_until)
         feed.footing = Footing.STEADY.value if spread_s < np.inf else Footing.UNLEARNED.value
         if radio.behind_s:
             feed.footing = Footing.BEHIND.value
         feed.share, feed.first_row = clocks[row].share, first_rows[row]
-        feed.set_aside, feed.doubted = is_set_aside(radio), radio.doubted_until > 0.0
+        feed.set_aside = is_set_aside(radio)
+        feed.doubted = radio.doubted_until > 0.0 or radio.young > YOUNG_ROUNDS
 
 
 class Tick(Protocol):
@@ -98,6 +101,8 @@ class Tick(Protocol):
 
     @property
     def now(self) -> float: ...
+    @property
+    def held_from(self) -> float: ...
     @property
     def sites(self) -> Array: ...
     @property

@@ -20,13 +20,12 @@ from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing import proofs
-from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed
+from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed, Sky
 from skywatch.core.engine.sequencing.records import (
     ADRIFT_S,
     LONGEST_BATCH_S,
     NONE,
     SETTLE_S,
-    SURE_S,
     UNKNOWN_AGE_S,
     Aircraft,
     Footing,
@@ -73,11 +72,9 @@ def goes_before(message: Message, other: Message, copies: Rows[Copy]) -> bool:
     if shown:
         return shown > 0
     arrived_s = other.first_seen - message.first_seen
-    either = max(first_arrival(message), first_arrival(other)) < min(
-        message.first_seen, other.first_seen
-    )
-    if either and message.steady and other.steady and abs(other.lead_s - message.lead_s) > _FAR_S:
-        return other.lead_s > message.lead_s  # a stalled log may hold an earlier copy of either
+    queued = not (message.prompt or other.prompt) and message.steady and other.steady
+    if queued and abs(other.lead_s - message.lead_s) > _FAR_S:
+        return other.lead_s > message.lead_s  # backlogs arrive in no order
     if abs(arrived_s) >= TOGETHER_S:
         return arrived_s > 0.0
     apart_s, spread_s = other.claim.time - message.claim.time, message.spread_s + other.spread_s
@@ -130,7 +127,8 @@ def order_to_last(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> i
     apart_s, lead_s = message.claim.time - aircraft.last_time, message.lead_s
     spread_s = message.spread_s + aircraft.last_spread_s
     guessed = message.footing == Footing.BEHIND.value
-    if apart_s < -_FAR_S - 4.0 * spread_s and not (message.clocked or guessed):
+    stepped = message.clocked and message.prompt
+    if apart_s < -_FAR_S - 4.0 * spread_s and not (stepped or guessed):
         return 0  # with a `seq`, so wrong a time would bend its track
     last = aircraft.last_copies[: aircraft.last_count]
     own = copies[message.copies : message.copies + message.count]
@@ -146,38 +144,45 @@ def order_to_last(aircraft: Aircraft, message: Message, copies: Rows[Copy]) -> i
 
 
 @inner
-def is_overtaken(aircraft: Aircraft, message: Message, order: int, now: float) -> bool:
-    """Whether a `seq` could break the interface's rule on order, or belie an `after_seq`.
-
-    `order` is its `order_to_last`. Its first copy may be in a stalled log. That is overlooked
-    only if steady feeds put it well after the last, or if one or two feeders could veto the crowd.
-    """
-    if _follows_all(aircraft, message):
-        return False
-    told = now < aircraft.told_at + ADRIFT_S
-    if told and order == _BY_PLACE and message.footing == Footing.BEHIND.value:
-        return True  # a loop passes through places from long ago
-    if order > 0:  # but the last message may be out of order, or guessed times have bent its track
-        bent = order == _BY_PLACE and is_led_by_slow_feeds(aircraft, aircraft.last_time)
-        seen = aircraft.latest_seen if bent else aircraft.unordered_seen
-        return message.first_seen + TOGETHER_S <= seen
-    steady = _seems_next(aircraft, message)
-    outranks = _is_the_crowds(message) and not (aircraft.last_strong or aircraft.last_timed)
-    arrived = message.first_seen if steady or outranks else first_arrival(message)
-    guessed = message.footing == Footing.BEHIND.value and aircraft.last_since > 0.0
-    arrived = -math.inf if guessed else arrived  # a counter's copy of it may be on its way
-    ahead = (steady or message.since > aircraft.sent_by) and not message.lead_s < -_CLEAR_S
-    return order < 0 or (told and not ahead) or arrived + TOGETHER_S <= aircraft.latest_seen
+def follows_last(aircraft: Aircraft, message: Message, order: int, sky: Sky) -> bool:
+    """By its `order_to_last`, or else because some connection brought that one first."""
+    if order < 0 or _is_sure(aircraft, message, order):
+        return order > 0
+    lasts, index = aircraft.last_copies[: aircraft.last_count], aircraft.newest
+    while index != NONE:  # while that one is open, it gains copies
+        other = sky.messages[index]
+        if other.judged and other.seq == aircraft.last_seq:
+            lasts = sky.copies[other.copies : other.copies + min(other.count, _VOTERS)]
+        index = other.older
+    for last in lasts:
+        for own in sky.copies[message.copies : message.copies + min(message.count, _VOTERS)]:
+            one_stream = (own.receiver, own.connection) == (last.receiver, last.connection)
+            if one_stream and _came_before(last, own):
+                return True
+    return False
 
 
 @inner
-def first_arrival(message: Message) -> float:
-    """The soonest that it may have reached a node whose log is stalled, as far as that shows."""
-    if not message.prompt:
-        return message.since
-    if message.counters:
-        return min(message.since, message.claim.time)
-    return message.claim.time if message.clocked else message.first_seen
+def is_overtaken(
+    aircraft: Aircraft, message: Message, order: int, sky: Sky, held_from: float
+) -> bool:
+    """Whether a `seq` could break the interface's rule on order, or belie an `after_seq`.
+
+    `order` is its `order_to_last`. A log may still hold its first copy, from `held_from` on.
+    """
+    if _follows_all(aircraft, message):
+        return False
+    passes = message.first_seen + TOGETHER_S <= aircraft.latest_seen
+    if order < 0 or (passes and not _is_sure(aircraft, message, order)):
+        return True
+    sent_from = max(message.earliest, message.claim.time - ADRIFT_S)
+    arrived = min(message.first_seen, max(sent_from, held_from))
+    if not (message.prompt or order):  # a backlog's arrival shows no order
+        arrived = min(arrived, message.since)
+    if follows_last(aircraft, message, order, sky):  # but that one may be out of order
+        return arrived + TOGETHER_S <= aircraft.unordered_seen
+    told = message.first_seen < aircraft.told_at + ADRIFT_S
+    return told or arrived + TOGETHER_S <= aircraft.latest_seen
 
 
 @inner
@@ -191,14 +196,9 @@ def seems_passed(aircraft: Aircraft, message: Message) -> bool:
     apart_s, lead_s = message.claim.time - aircraft.last_time, message.lead_s
     if message.spread_s >= UNKNOWN_AGE_S:
         return True
-    learned = message.footing == Footing.STEADY.value
-    unsure = message.spread_s >= UNKNOWN_SPREAD_S and (learned or aircraft.last_timed)
-    if unsure and learned and apart_s < _FAR_S:
+    unsure = message.spread_s >= UNKNOWN_SPREAD_S and message.footing == Footing.STEADY.value
+    if unsure and apart_s < _FAR_S:
         return True  # no transponder sends so soon, so its new path is slower than is known
-    unsure |= message.footing == Footing.BEHIND.value
-    close = message.first_seen < aircraft.latest_seen + _LATENCY_S and not message.clocked
-    if unsure and close and not message.corroborated and not _brought_the_last(aircraft, message):
-        return True  # a stalled log may hold its receiver's copy from a faster path
     rough = message.spread_s + aircraft.last_spread_s > ROUGH_S
     doubted = apart_s < (_FAR_S if message.corroborated else _WAITING_S)
     rerouted = max(message.spread_s, aircraft.last_spread_s) >= UNKNOWN_SPREAD_S
@@ -220,12 +220,14 @@ def may_step_back(aircraft: Aircraft, message: Message) -> bool:
 
 
 @inner
-def note_numbered(aircraft: Aircraft, message: Message, order: int) -> None:
-    """Of any message that takes a `seq`, with its `order_to_last`."""
-    if order <= 0:
-        aircraft.unordered_seen = aircraft.latest_seen
-    if order <= 0 and not _seems_next(aircraft, message):
-        aircraft.unordered_at = message.first_seen
+def note_numbered(aircraft: Aircraft, message: Message, follows: bool) -> None:
+    """Of any message that takes a `seq`, and whether it `follows_last`."""
+    doubt_ends = max(aircraft.unproven_until, aircraft.unordered_at)
+    if not (follows and message.timed) and aircraft.last_time > doubt_ends + SETTLE_S:
+        aircraft.clear_from, aircraft.clear_until = doubt_ends, aircraft.last_time
+    if not follows:
+        aircraft.clear_until = min(aircraft.clear_until, message.earliest)
+        aircraft.unordered_seen, aircraft.unordered_at = aircraft.latest_seen, message.first_seen
     if not message.timed:
         aircraft.unproven_until = max(aircraft.unproven_until, message.first_seen)
     if proofs.until(message) > message.claim.time + LONGEST_BATCH_S:
@@ -255,34 +257,18 @@ def note_further_copy(aircraft: Aircraft, reception: Record) -> None:
 
 
 @inner
-def _brought_the_last(aircraft: Aircraft, message: Message) -> bool:
-    """Whether its first copy's connection had already brought the last numbered message."""
-    stream, brought = (message.stamp.receiver, message.stamp.connection), False
-    for last in aircraft.last_copies[: aircraft.last_count]:
-        sooner = last.heard + last.lag_s < message.first_seen + _ONE_SWEEP_S
-        brought |= sooner and (last.receiver, last.connection) == stream
-    return brought
-
-
-@inner
-def _seems_next(aircraft: Aircraft, message: Message) -> bool:
-    """Whether steady feeds put it well after the last. A counter with no zero may have stepped."""
-    spread_s = message.spread_s + aircraft.last_spread_s
-    later = message.claim.time > aircraft.last_time + _CLEAR_S + 4.0 * spread_s
-    stepped = message.clocked and not message.counters
-    return later and spread_s < SURE_S and _is_live(message) and not stepped
+def _is_sure(aircraft: Aircraft, message: Message, order: int) -> bool:
+    """A place is not, among guessed times: they bend a track, and a loop passes old places."""
+    guessed = message.footing == Footing.BEHIND.value
+    guessed |= is_led_by_slow_feeds(aircraft, aircraft.last_time)
+    return order > 0 and not (order == _BY_PLACE and guessed)
 
 
 @inner
 def _is_the_crowds(message: Message) -> bool:
-    sure = message.clocked and message.spread_s < ROUGH_S
-    return message.third != NONE and sure and _is_live(message)
-
-
-@inner
-def _is_live(message: Message) -> bool:
-    """Whether it has waited in no queue. A copy with no counter cannot show that by itself."""
-    return message.prompt and message.first_seen < message.claim.time + SETTLE_S
+    """Whether three have heard it, and it has waited in no queue."""
+    live = message.prompt and message.first_seen < message.claim.time + SETTLE_S
+    return message.third != NONE and message.clocked and message.spread_s < ROUGH_S and live
 
 
 @inner

@@ -22,6 +22,7 @@ from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing.context import Feed
 from skywatch.core.engine.sequencing.dating import copy_sent_at
 from skywatch.core.engine.sequencing.records import LONGEST_BATCH_S, Message
+from skywatch.core.intake.lag import LONGEST_STEP_S
 from skywatch.core.intake.records import CLOCKED, HEARSAY, YOUNG
 from skywatch.core.intake.repeats import SAME_S
 
@@ -48,7 +49,11 @@ def take_in(message: Message, copy: Copy, feed: Feed, sent: float, measured: boo
     )
     if not usable or feed.doubted or copy.flags & HEARSAY or message.prompt_counters > 1:
         return
-    measured &= abs(copy.heard - feed.delay_s - time) < SAME_S
+    risen_s = abs(copy.heard - feed.delay_s - time)
+    if SAME_S <= risen_s < LONGEST_STEP_S:  # ingest may have seen it step, so it is no second sign
+        message.since = message.since if message.counters else time
+        return
+    measured &= risen_s < SAME_S
     prompt = measured and copy.lag_s <= LONGEST_BATCH_S and not feed.queued
     prompt &= not feed.young or seen < time + _SENT_S  # its delay may be its zero's own error
     moved = 0 <= feed.connection != copy.connection or copy.flags & YOUNG != 0

@@ -272,9 +272,11 @@ class Aircraft(Row):
     adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for these three
     behind_at: Seldom[Float64]
     steady_at: Seldom[Float64]
-    unordered_at: Seldom[Float64]  # when one last came that had a rough time and no shown order
+    unordered_at: Seldom[Float64]  # when the last with no shown order came
     unordered_seen: Seldom[Float64]  # `latest_seen` before the last with no shown order
     unproven_until: Seldom[Float64]  # the last arrival of one whose time was not proven
+    clear_from: Seldom[Float64]  # none of either kind can have been sent between these two times
+    clear_until: Seldom[Float64]
 
 
 @inner
@@ -291,6 +293,13 @@ def is_adrift(aircraft: Aircraft, time: float) -> bool:
 @inner
 def is_led_by_slow_feeds(aircraft: Aircraft, time: float) -> bool:
     return time < aircraft.behind_at + ADRIFT_S
+
+
+@inner
+def is_among_proven(aircraft: Aircraft, since: float, until: float) -> bool:
+    """Whether all numbered messages that may be from this span have proven times."""
+    clear = aircraft.clear_from < since and until < aircraft.clear_until
+    return clear or aircraft.unproven_until < since
 
 
 @inner

@@ -168,7 +168,7 @@ def _is_passed(
 ) -> bool:
     """With no counter to date it, a message off the track may be from before a turn or a jump."""
     order = precedence.order_to_last(aircraft, message, sky.copies)
-    if message.overtaken or precedence.is_overtaken(aircraft, message, order, tick.now):
+    if message.overtaken or precedence.is_overtaken(aircraft, message, order, sky, tick.held_from):
         return True
     if order > 0:
         return False

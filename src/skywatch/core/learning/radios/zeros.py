@@ -33,15 +33,15 @@ from skywatch.core.intake.records import RECEPTION
 from skywatch.core.learning.radios import behind, couplings
 from skywatch.core.learning.radios.couplings import DRIFT, NEAR_S, SAME_ZERO_S
 from skywatch.core.model.paths import SAME_FLOOR_S
-from skywatch.core.model.radios import is_set_aside
+from skywatch.core.model.radios import YOUNG_ROUNDS, is_set_aside
 
 _FRESH_RISE: Final = 0.02  # each second, by which a bound from recent arrivals forgets older ones
 _BELIES_S, _MOST_HIDDEN_S = 60.0, 600.0
 _FEWEST_BOUNDS, _ONE_MORE_IN = 3, 32  # so that a few forgers cannot make a large group late
 _STANDS_S, _DOUBTED_S = 120.0, 3600.0
-_KEPT_S, _STEP_S = 300, 64
+_KEPT_S, _STEP_S, _BORNE_STEP_S = 300, 64, 16
 _QUEUE_S, _QUEUE_HELD_S = 1.0, 10.0
-_WIDE, _YOUNG_ROUNDS, _AHEAD_S = 16, 10, 0.5
+_WIDE, _DOUBTED_ROUNDS, _AHEAD_S = 16, 3, 0.5
 
 _ZERO: Final = np.dtype(
     [
@@ -201,9 +201,9 @@ def _vote(counters: Array, zeros: Array, group: Array, now: float) -> float:
 
 @inner
 def _belies(counter: Record, zero: Record, level: float, now: float) -> bool:
-    """One that went back would keep its zero only if those that give the level had too, unseen."""
+    """One that went back gets a later zero, unless those that give the level did too, unseen."""
     lately = counter.upset_at == counter.went_back_at > now - _BELIES_S and not zero.zero
-    return bool(lately and abs(level + zero.offset - zero.former) <= 2.0 * SAME_ZERO_S)
+    return bool(lately and level + zero.offset <= zero.former + 2.0 * SAME_ZERO_S)
 
 
 @inner
@@ -300,18 +300,22 @@ def _publish(counters: Array, zeros: Array, radios: Array, now: float, paths: Ar
         if radio.behind_s:
             zero.slow_at = now
         if not zero.zero:  # the doubt tells the next calibrator that it was slow
-            radio.zero = radio.zero_since = radio.zero_ends = radio.queued = 0
+            radio.zero, radio.zero_since = 0.0, counter.upset_at  # clocks must know of a step too
+            radio.zero_ends = radio.queued = 0
             radio.doubted_until = (zero.slow_at + _KEPT_S) * bool(zero.former and zero.slow_at)
         if zero.dated:
-            radio.young -= radio.young > 0 and zeros[zero.root].size >= min(_WIDE, heard // 2 + 1)
             if abs(zero.zero - FASTEST_S - radio.zero) > SAME_FLOOR_S:
-                radio.young = _YOUNG_ROUNDS
+                radio.young = YOUNG_ROUNDS + _DOUBTED_ROUNDS + 1
+            wide = zeros[zero.root].size >= min(_WIDE, heard // 2 + 1)
+            radio.young -= radio.young > (0 if wide else YOUNG_ROUNDS)
+            radio.young = min(radio.young, YOUNG_ROUNDS) if wide else radio.young
             radio.zero, radio.zero_since = zero.zero - FASTEST_S, counter.upset_at
             radio.zero_ends = math.ceil((now + _KEPT_S) / _STEP_S) * _STEP_S
         if zero.dated and copy.held and not counter.misses and copy.seen > now - LIVE_S:
             floor = copy.seen - copy.lag_s - copy.reading_s
             path, count = paths[count], count + 1
             path.receiver, path.connection, path.floor = row, copy.connection, floor
+            radio.borne_until = (radio.zero + copy.reading_s) // _BORNE_STEP_S * _BORNE_STEP_S
             if copy.lag_s > _QUEUE_S or floor - radio.zero >= LIVE_S:
                 zero.slow_at = now
             age_s, slow = (

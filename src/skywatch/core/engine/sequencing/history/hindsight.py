@@ -19,6 +19,7 @@ from skywatch.core.engine.sequencing.records import (
     UNKNOWN_AGE_S,
     Aircraft,
     Message,
+    is_among_proven,
 )
 from skywatch.core.physics import FASTEST_M_S
 
@@ -75,7 +76,10 @@ def find_gap(
             fits = abs(slip_m) < _SLIP_M + _bend_m(share, later.time - earlier.time)
             if fits and _is_between(share, length_m, message.clocked):
                 placed = time + slip_m / length_m * (later.time - earlier.time)
-                placed = placed if _is_between(share, length_m, False) else math.nan
+                # It may be at the earlier one's place if that has a proven time, and is earlier.
+                sure = is_among_proven(aircraft, earlier.time, time) and share < 0.5
+                inside = _is_between(share, length_m, sure and length_m > 2.0 * _OVERSHOOT_M)
+                placed = placed if inside else math.nan
                 return Gap(entries, by_time, time, placed, True, beside)
             if not math.isnan(share):  # on their line but elsewhere, so one of the times is wrong
                 by_time = NONE
@@ -100,14 +104,15 @@ def after_seq(gap: Gap, aircraft: Aircraft, message: Message) -> int:
     among messages whose order was shown. Outvoted ones may have taken seqs in the gap."""
     time, after = message.claim.time, NONE
     young = message.earliest != message.since and proofs.is_proven(message)
-    among_proven = aircraft.unproven_until < time - _LEAST_APART_S
+    among_proven = is_among_proven(aircraft, time - _LEAST_APART_S, time + _LEAST_APART_S)
     if message.timed and among_proven and gap.after != NONE and not young:
         after = _by_time(gap.entries, time)
     agreed = abs(gap.placed - time) < _ROOM_S and gap.on_path
     agreed &= gap.beside == gap.after or among_proven  # else the next has no place to compare with
     agreed = agreed and time < gap.entries[gap.after].time + _LEAST_APART_S
-    steady = message.timed or message.unbroken or (message.prompt and message.spread_s < SURE_S)
-    if agreed and steady and aircraft.unordered_at < time:
+    steady = message.counters or (message.prompt and message.spread_s < SURE_S)
+    ordered = aircraft.unordered_at < time or aircraft.clear_from < time < aircraft.clear_until
+    if agreed and steady and ordered:
         after = gap.after
     if after == NONE or after == len(gap.entries):
         return UNTOLD

@@ -27,6 +27,7 @@ from skywatch.core.engine.sequencing.dating import Arrival, is_zeroed
 from skywatch.core.engine.sequencing.history.pages import Entry
 from skywatch.core.engine.sequencing.identity import hearers, registers
 from skywatch.core.engine.sequencing.identity.registers import LATEST, SENDINGS, Register
+from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.sequencing.proofs import APART_S, UNSEEN_STEP_S
 from skywatch.core.engine.sequencing.records import (
     LONGEST_BATCH_S,
@@ -38,6 +39,7 @@ from skywatch.core.engine.sequencing.records import (
     Footing,
     Message,
     Role,
+    is_led_by_slow_feeds,
 )
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN
@@ -48,7 +50,7 @@ SURPLUS: Final = -2
 OVERDUE_S: Final = 1.7
 """With the error of a time, this is under the 2 s that are promised."""
 
-_RECURS_S: Final = 10.0
+_RECURS_S, _HOVERED_S, _WOBBLE_DEG = 10.0, 1.2, 5e-4
 _FROZEN: Final = TURN * (MOST_TURNS - 1)  # the flags of a last turn
 
 
@@ -186,7 +188,7 @@ def is_forgotten_lap(
     """Whether its receiver's mark from `first` may be gone, and its counter puts it after `until`.
 
     That is by its copy of the last message, if all order since then was shown. Or it is by its
-    zero, unless it has waited, since a step forward then passes for a shorter wait.
+    zero. If it has waited, a step forward passes for a shorter wait, so that zero must have held.
     """
     if reception.receiver >= len(feeds) or first >= aircraft.forgotten_until:
         return False
@@ -195,15 +197,29 @@ def is_forgotten_lap(
     for last in aircraft.last_copies[: aircraft.last_count]:
         later |= last.receiver == reception.receiver and 0 < reading_s - last.reading_s < _RECURS_S
     later &= aircraft.unordered_seen < first and until < aircraft.last_time
-    sound = not (feed.young or feed.doubted or feed.queued or reception.flags & BACKLOG)
+    held = feed.zero_since < first and until < feed.borne_until
+    sound = held or not (feed.queued or reception.flags & BACKLOG)
+    sound &= not (feed.young or feed.doubted)
     by_zero = until + UNSEEN_STEP_S < feed.zero + reading_s < reception.server_time + SAME_S
     return later or (sound and by_zero)
 
 
 @inner
 def may_recur(aircraft: Aircraft, time: float) -> bool:
-    """Whether it has hovered or flown a loop since about when it sent the bytes from then."""
+    """Whether it has been shown to repeat itself since about when it sent the bytes from then."""
     return time < aircraft.recurred_at + _RECURS_S
+
+
+@inner
+def hovers(aircraft: Aircraft, reception: Record, time: float, feeds: Rows[Feed]) -> bool:
+    """Whether it is still where its bytes from `time` put it, so that this copy may be a repeat."""
+    guessed = _is_behind(reception, feeds) or is_led_by_slow_feeds(aircraft, aircraft.last_time)
+    if guessed or aircraft.last_time < time + _HOVERED_S or not aircraft.last_generation:
+        return False
+    lat, lon = cpr.decode_near(
+        int(np.int64(reception.body)), aircraft.route.lat, aircraft.route.lon
+    )
+    return max(abs(lat - aircraft.route.lat), abs(lon - aircraft.route.lon)) < _WOBBLE_DEG
 
 
 @inner
@@ -233,12 +249,14 @@ def _is_overdue(
     reception, time = arrival.reception, heard_at(arrival, feeds)
     if reception.clock and (reception.flags < _FROZEN or reception.flags & BACKLOG):
         return False
-    if arrival.spread_s >= UNKNOWN_AGE_S or is_zeroed(arrival, feeds):
+    zeroed = reception.clock and reception.receiver < len(feeds) and feeds[reception.receiver].zero
+    if arrival.spread_s >= UNKNOWN_AGE_S or zeroed:
         return False
     few = registers.get(register, SENDINGS) <= 2  # a slow copy may have dated the last
     ahead_s = OVERDUE_S if few or twin else NEXT_SENDING_S
     silent = registers.is_unjudged(register, time - OVERDUE_S, time + ahead_s)
-    return silent and _are_likely(register, aircraft)
+    first = registers.first_of(register)
+    return silent and (_are_likely(register, aircraft) or hovers(aircraft, reception, first, feeds))
 
 
 @inner
