@@ -1,6 +1,7 @@
 """Keeps a gateway's `AlertTables` level with the alert log, and queries them off the event loop."""
 
 import asyncio
+import contextlib
 import functools
 import sqlite3
 import tempfile
@@ -24,6 +25,7 @@ from skywatch.storage.log.hedging import first_answer
 _BATCH_ENTRIES, _BATCH_BYTES = 4096, 1 << 20
 _BEHIND_STEPS = 100
 _LOOK_UP_S = 0.5
+_REST_S = 1.0  # between commits, unless somebody asks: each writes a page of every table
 _SEARCHES = 2  # at once; more would crowd out the reading that builds the tables
 _DAMAGE = (Damaged, sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
 
@@ -36,12 +38,15 @@ class Index:
         self._thread = ThreadPoolExecutor(1, "history")
         self._number = -1  # of the last step taken in; -1 while there is no usable file
         self._grown, self._damaged = asyncio.Condition(), asyncio.Event()
+        self._asked = asyncio.Event()  # for steps that have not been taken in
         self._searching = asyncio.Semaphore(_SEARCHES)
 
     async def ask(self, question: Callable[[AlertTables], _T]) -> _T:
         """Waits until the history holds every alert that this gateway has seen."""
         number = self._alerts.number
         while True:
+            if self._number < number:
+                self._asked.set()
             async with self._grown:
                 await self._grown.wait_for(lambda: self._number >= number)
             try:
@@ -126,9 +131,13 @@ class Index:
             size += len(entry.data)
             full = len(batch) >= _BATCH_ENTRIES or size >= _BATCH_BYTES
             if full or entry.number >= self._alerts.number:
+                self._asked.clear()
                 await self._call(functools.partial(self._history.add, batch))
                 await self._reach(entry.number)
                 batch, size = [], 0
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(0 if full else _REST_S):
+                        await self._asked.wait()
 
     async def _reach(self, number: int) -> None:
         async with self._grown:
