@@ -29,7 +29,7 @@ So leaving it unparsed is worth a sixth, and the node's own bookkeeping was wort
 
 ## The rules
 
-- A receiver is a *spare* on a node while receipts from a node of higher rank keep coming in time. It stops being one when it has had none in time for 0.5 s of its stream.
+- A receiver is a *spare* on a node while receipts from a node of higher rank keep coming in time. If neither node is well, the usual first one still ranks higher. It stops being one when it has had none in time for 0.5 s of its stream.
 - Its copies go into the entry 0.4 s after their own, less what has had a receipt by then. What is left is on the disk 0.8 s after it may have arrived, unless the log has it.
 - While receipts are taking over 0.4 s, copies wait 0.8 s. They go to the disk at the same time as ever, and sit out one more entry there.
 - A copy that was read a tick before the recorded one is recorded too, since it has the first time.
@@ -62,5 +62,8 @@ We read the causes from the code, and staged the first three with answers that t
 | New receipts queued behind the old, so a returned node recorded every live copy too. | Each new delivery goes at once, by itself. |
 | The node recorded its backlog while the receipts for it were on their way. | A backlog waits for the receipts that a node says it still owes, for as long as they keep coming. |
 | A copy that was read 0.1 s before the recorded one is kept. A busy survivor's sweeps end later than an idle node's, and any flush between their reads is such a copy too. | A node that is not well reads 50 ms early, and a difference counts from 0.15 s. The share of these copies was not measured. |
+
+At 070f97ff the whole recorded about 1.05 copies with no fault. After a cut of ten minutes, a returned node with 201 million copies dropped 0.1 to 1 million a second, and had 148 million left after 120 s.
+During that cut, the surviving pairs dropped only about half of their second copies. A commit of over 0.6 s leaves a node not well for 5 s, and two such nodes did not wait for each other. One of them now does. That this was the cause is a guess.
 
 A backlog's copy costs 150 ns to hold, 20 bytes of disk with the spare file, and 90 ns to read back and drop. The node must hold them all, since it cannot know what the others got.

@@ -67,6 +67,7 @@ class Crowd:
         heard["body"], heard["clock"] = np.arange(len(heard)), heard["server_time"] * 12e6
         self.delays_s, self.loss = [0.0, 0.05, 0.1], 0.0
         self.reported_at, self.receipt_s = START, 0.0  # by which every receipt is late
+        self.all_have_lagged = False
         self.owed = set()  # what a node has read, and then had time to make safe
         self.recorded_at = np.full(len(heard), np.inf)
         self.first_read, self.first_logged = np.full((2, len(heard)), np.inf)
@@ -144,6 +145,7 @@ class Crowd:
             span = max(opened, time - 16), time - self.delays_s[index]
             batch = Batch(copies, np.array([(*span, row) for row in fed[index]], UPTIME))
             recorder.spares.is_well = recorder.ticks_behind < 3 and not recorder.has_backlog
+            recorder.spares.is_well &= not self.all_have_lagged
             through = time // TICK_S * TICK_S
             recorder.owed_from = courier.owed_from
             tick = Tick(through, self.every_s, through - TICK_S)
@@ -194,6 +196,17 @@ def test_while_receipts_are_slow_spares_wait_for_them_on_the_disk(every_s, recei
         for index in (1, 2):
             assert_in_order_and_uptimes_true(crowd, index)
             assert not any(decode_header(e).backlog for e in world.entries(f"receptions-{index}"))
+
+    simulate(scenario, 0, spread=True)
+
+
+@pytest.mark.parametrize("receipt_s", [0.0, 0.5])
+def test_two_nodes_that_have_both_just_lagged_still_record_each_reception_once(receipt_s):
+    async def scenario(world):
+        crowd = Crowd(world, 20, 0.4)
+        crowd.receipt_s, crowd.delays_s, crowd.all_have_lagged = receipt_s, [0.0] * 3, True
+        await asyncio.sleep(25)
+        assert crowd.copies().min() == 1 and crowd.copies()[3 * PER_S :].mean() < 1.02
 
     simulate(scenario, 0, spread=True)
 

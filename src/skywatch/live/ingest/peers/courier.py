@@ -74,7 +74,8 @@ class Courier:
         async with self._bus.subscribe(subject) as inbox:
             async for message in inbox:
                 sender, receipts, has_more = unpack(_FORMAT, message.data, _Delivery)
-                self._spares.hear(receipts := require_fields(receipts, RECEIPT))
+                receipts = require_fields(receipts, RECEIPT)
+                self._spares.hear(receipts, _leads(sender, self._ingest, receipts))
                 self._note_debt(sender, receipts, has_more=has_more)
                 self._heard.set()
                 if not self._bus.slow:  # or more would come over a link that is full
@@ -122,7 +123,7 @@ class Courier:
             return
         receipts = receipts_for(recorded, shared, self._spares.missed)
         nodes = self._others[receipts["receiver"]]
-        leads = (nodes > self._ingest) == (receipts["receiver"] % 2 == 1)
+        leads = _leads(self._ingest, nodes, receipts)
         receipts["rank"] = np.where(leads, FIRST, SECOND) if self._spares.is_well else UNWELL
         for node in np.flatnonzero(np.bincount(nodes)).tolist():
             self._deliveries.create_task(self._deliver(node, receipts.compress(nodes == node)))
@@ -168,6 +169,11 @@ class Courier:
         except TimeoutError:
             return False
         return True
+
+
+def _leads(node: int, others: Array | int, receipts: Array) -> Array:
+    """Each of two nodes is first for half of the receivers that they share."""
+    return np.asarray((others > node) == (receipts["receiver"] % 2 == 1))
 
 
 def _oldest(unsent: deque[tuple[float, Array]]) -> list[Array]:

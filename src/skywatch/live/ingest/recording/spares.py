@@ -48,10 +48,11 @@ _RECEIVER = np.dtype(
         ("missed", "f8"),  # waited in vain
         ("dropped", "f8"),
         ("promised", "i8"),  # the last tick at which it had only the start of a receipt's run
+        ("follows", "?"),  # so that one of two nodes waits, even if neither is well
     ],
     align=True,
 )
-_UNKNOWN = np.array([(0, np.nan, -np.inf, -np.inf, 0)], _RECEIVER)
+_UNKNOWN = np.array([(0, np.nan, -np.inf, -np.inf, 0, False)], _RECEIVER)
 
 
 class Tick(NamedTuple):
@@ -89,13 +90,16 @@ class Spares:
         """By receiver. The other node has such copies too, if ever, and needs no receipt."""
         return np.asarray(self._receivers["missed"])
 
-    def hear(self, receipts: Array) -> None:
+    def hear(self, receipts: Array, follows: Array | bool = False) -> None:
+        """`follows` is whether their maker is first for each one's receiver, all else equal."""
         self._receipts.add(receipts, self.through)
-        awaited = receipts["time"][receipts["rank"] > UNWELL].max(initial=-math.inf)
+        is_awaited = (receipts["rank"] > UNWELL) | (follows & (not self.is_well))
+        awaited = receipts["time"][is_awaited].max(initial=-math.inf)
         if WAIT_S < self.through + _HALF_TICK_S - awaited < LONG_WAIT_S:
             self._slow_until = self._ticks + WATCHED_TICKS
         self._make_room(receipts)
         self._receivers["watched_until"][receipts["receiver"]] = self._ticks + WATCHED_TICKS
+        self._receivers["follows"][receipts["receiver"]] = follows
 
     def sift(self, batch: Batch, tick: Tick, hurried: Array | None) -> tuple[Batch, list[Lot]]:
         """Returns what is to be recorded of a tick's batch, and the lots that go before it.
@@ -252,12 +256,13 @@ def _part(copies: Array, chosen: Array, ours: Array, rest: Array) -> None:
 @kernel
 def _note_matches(copies: Array, matches: Matches, rank: int, tick: int, receivers: Array) -> None:
     for row, copy in enumerate(copies):
+        receiver, theirs = receivers[copy.receiver], matches.ranks[row]
         if matches.begun[row] >= rank:
-            receivers[copy.receiver].promised = tick
-        elif matches.ranks[row] > rank:
-            receivers[copy.receiver].proved = copy.server_time
-        elif 0 < matches.ranks[row] <= rank:
-            receivers[copy.receiver].proved = math.nan
+            receiver.promised = tick
+        elif theirs > rank or (theirs == rank == UNWELL and receiver.follows):
+            receiver.proved = copy.server_time
+        elif theirs:
+            receiver.proved = math.nan
 
 
 @kernel
