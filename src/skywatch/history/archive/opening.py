@@ -100,6 +100,7 @@ class Archive:
         self._store, self._sources = store, sources
         self.threads = 1
         """For the parts of a segment that is `read`. A node has better uses for its cores."""
+        self.open_segments = _OPEN_SEGMENTS
         self._segments = {0: Segment()}  # a listed segment never changes
         self._open: dict[Query, dict[int, asyncio.Task[Opened]]] = {}  # the last used is last
 
@@ -217,7 +218,7 @@ class Archive:
             task = asyncio.create_task(self._load(segment, query))
             task.add_done_callback(forget_failure)
         recent[segment.number] = task
-        if len(recent) > _OPEN_SEGMENTS + (self.threads > 1):
+        if len(recent) > self.open_segments + (self.threads > 1):
             del recent[next(iter(recent))]
         return task
 

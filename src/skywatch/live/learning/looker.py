@@ -6,8 +6,8 @@ committed the look's last report. So after any failure, a look is simply taken a
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Callable
-from contextlib import suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import aclosing, suppress
 from typing import Final, TypeVar
 
 import numpy as np
@@ -66,6 +66,24 @@ def _of_lane(answers: dict[Shard, Owed], old: bool) -> dict[Shard, Owed]:
         if len(spans := owed.spans[(owed.spans["since"] < owed.now - _OLD_S) == old]):
             owing[shard] = replace(owed, spans=spans)
     return owing
+
+
+async def abreast(
+    sources: list[AsyncGenerator[tuple[float, _T], None]],
+) -> AsyncGenerator[_T, None]:
+    """All their items, each from the source that tells of having got least far."""
+    reached = dict.fromkeys(sources, 0.0)
+    try:
+        while reached:
+            behind = min(reached, key=reached.__getitem__)
+            if found := await anext(behind, None):
+                reached[behind] = found[0]
+                yield found[1]
+            else:
+                del reached[behind]
+    finally:
+        for source in reached:
+            await source.aclose()
 
 
 class _Desks:
@@ -139,6 +157,7 @@ class _Logged:
         self._node, self._look, self._model, self._extents = node, look, model, extents
         self._is_last = is_last  # of its round, so that no other would gain by the extents
         self._history = History(node.config, node.store, node.registry)  # caches end with the look
+        self._history.archive.open_segments = 2  # each can take a gigabyte
         self.entries: dict[int, tuple[int, int]] = {}  # by ingest node: the first and the last
 
     async def locate(self, owing: dict[Shard, Owed]) -> None:
@@ -153,17 +172,28 @@ class _Logged:
         return await asyncio.to_thread(step)
 
     async def batches(self, aircraft: Aircraft) -> AsyncIterator[Batch]:
-        for ingest, (first, last) in self.entries.items():
-            log = await self._history.log(reception_log(ingest))
-            extents = self._extents[ingest]
-            for number, end in extents.runs(first, last, self._look):
-                async for batch in log.batches(number, end, aircraft):
+        """Of all logs abreast, since a segment of the archive is opened for them all at once."""
+        logs = [self._batches_of(ingest, aircraft) for ingest in self.entries]
+        async with aclosing(abreast(logs)) as batches:
+            async for batch in batches:
+                yield batch
+                await self._node.way.give()
+                await asyncio.sleep(0)  # the learner's duty must go on beating
+        self._history.archive.forget()
+
+    async def _batches_of(
+        self, ingest: int, aircraft: Aircraft
+    ) -> AsyncGenerator[tuple[float, Batch], None]:
+        """Each with the share of this log's entries that it reaches."""
+        (first, last), extents = self.entries[ingest], self._extents[ingest]
+        log = await self._history.log(reception_log(ingest))
+        for number, end in extents.runs(first, last, self._look):
+            async with aclosing(log.batches(number, end, aircraft)) as batches:
+                async for batch in batches:
                     if aircraft is None and not self._is_last:
                         extents.note(number, *extent(batch, self._model))
-                        number += 1
-                    yield batch
-                    await self._node.way.give()
-                    await asyncio.sleep(0)  # the learner's duty must go on beating
+                    number += 1
+                    yield (number - first) / (last + 1 - first), batch
 
     async def verdicts(self, aircraft: frozenset[int]) -> pa.Table:
         tables = [ticks_table([])]
