@@ -15,7 +15,7 @@ from skywatch.core.learning.clocks.consensus import Consensus, expected
 from skywatch.core.learning.clocks.tracks import WANDER_M2_S3, correct, vouched_at
 
 _FEWEST_STEPS, _MOST_STEPS = 40, 160  # allowed. Each carries a correction one range further.
-_WORK: Final = 8_000_000  # terms times steps. The fewer the samples, the more steps they need.
+_WORK: Final = 3_000_000  # terms times steps. The fewer the samples, the more steps they need.
 _SOLVED: Final = 2e-6  # of each clock's chi-square, which leaves it a metre or two out
 _LASTING_M: Final = 30.0  # aircraft errors persist, so a second's mean is never better than this
 _MOST_WANDER_M2_S3: Final = 50.0
