@@ -104,6 +104,20 @@ def test_short_spoofs_in_a_log_that_was_passed_over_are_alerted_soon_after_its_r
     simulate(scenario, 0)
 
 
+def test_a_look_that_has_waited_reads_little_of_what_was_recorded_meanwhile(monkeypatch):
+    async def scenario(world):
+        ask, waits = looker._Desks.ask, lambda: now() < BACK_S + 14
+        monkeypatch.setattr(
+            looker._Desks, "ask", lambda desks, own: ask(desks, own * (not waits()))
+        )
+        monkeypatch.setattr(planning, "_OTHERS_S", 2.0)
+        cluster = await with_its_log_passed_over(world)
+        _, finding = await check_each_spoof_has_one_incident_that_replays(cluster)
+        assert finding.entries[1][1] < 10 * (BACK_S + 10)
+
+    simulate(scenario, 0)
+
+
 @pytest.mark.parametrize("victims", ["writers", "scorers", "learner", "reshard"])
 def test_a_failure_between_two_findings_loses_and_repeats_none(victims, monkeypatch):
     async def scenario(world):
@@ -149,7 +163,7 @@ def test_a_look_at_an_old_span_that_never_ends_holds_up_no_new_one(monkeypatch):
 
     async def with_an_old_span(*args):
         owed = await hand_in(*args)
-        old = np.array([(START - 5000, START - 4000, 1)], OWED)
+        old = np.array([(START - 5000, START - 4000, START, 1)], OWED)
         return msgspec.structs.replace(owed, spans=join([owed.spans, old]))
 
     async def slowly(look, *rest):

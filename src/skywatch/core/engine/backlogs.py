@@ -19,8 +19,8 @@ from skywatch.core.engine.sequencing.records import NONE
 LATEST_ALERT_S: Final = arrears.OLDEST_S + arrears.LAPSES_S
 """No finding is taken later than this after its message."""
 
-OWED = np.dtype([("since", "f8"), ("until", "f8"), ("aircraft", "u4")], align=True)
-"""A span of an aircraft's flight that wants a second look."""
+OWED = np.dtype([("since", "f8"), ("until", "f8"), ("at", "f8"), ("aircraft", "u4")], align=True)
+"""A span of an aircraft's flight that wants a second look, and has since its copies came `at`."""
 
 _FOUND_LATE: Final = "This was found afterwards, in receptions that were held up on their way."
 
@@ -66,7 +66,7 @@ class Backlogs:
         slots = np.flatnonzero((rows["owed_at"] > 0.0) & (addresses != NONE))
         owed = np.zeros(len(slots), OWED)
         owed["since"], owed["until"] = rows["owed_since"][slots], rows["owed_until"][slots]
-        owed["aircraft"] = addresses[slots]
+        owed["at"], owed["aircraft"] = rows["owed_at"][slots], addresses[slots]
         return owed
 
 

@@ -12,12 +12,14 @@ LEAD_S: Final = 30
 TAIL_S: Final = 5
 LONGEST_LOOK_S: Final = 150
 """A longer disturbance takes several looks."""
+_OTHERS_S: Final = 30.0  # for the backlogs of the feeds that only teach
 
 
 class Look(NamedTuple):
     since: int  # Unix seconds, with the lead and the tail
     until: int
     aircraft: frozenset[int]
+    came_by: float = math.inf  # what was recorded later is not read, however long it has waited
 
     def taken(self, owed: Array) -> Taken:
         """What it covers of one shard's OWED spans."""
@@ -32,5 +34,6 @@ def plan(owed: Array) -> Iterator[Look]:
         start = math.floor(max(start, owed["since"].min()))
         due = owed.compress(owed["since"] < start + LONGEST_LOOK_S)
         end = min(math.ceil(due["until"].max()), start + LONGEST_LOOK_S)
-        yield Look(start - LEAD_S, end + TAIL_S, frozenset(due["aircraft"].tolist()))
+        aircraft, came_by = frozenset(due["aircraft"].tolist()), due["at"].max() + _OTHERS_S
+        yield Look(start - LEAD_S, end + TAIL_S, aircraft, came_by)
         start = end

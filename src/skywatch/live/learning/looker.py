@@ -162,8 +162,14 @@ class _Logged:
 
     async def locate(self, owing: dict[Shard, Owed]) -> None:
         before = await self._consumed_before()
-        for owed in owing.values():
-            for ingest, read in owed.consumed.items():
+        for shard, owed in owing.items():
+            consumed = owed.consumed
+            if owed.now > self._look.came_by:
+                log = await self._history.log(shard.log)
+                tick = await self._first_tick(shard, self._look.came_by)
+                if tick <= await log.last_hint():  # a tick with nothing to say is not written
+                    consumed = (await log.progress_at(tick)).consumed
+            for ingest, read in consumed.items():
                 span = before.get(ingest, Consumed()).number + 1, read.number
                 self.entries[ingest] = max(span, self.entries.get(ingest, span))
 
@@ -200,7 +206,8 @@ class _Logged:
         for generation, count in enumerate(self._node.newest_layout.shard_counts):
             for index in np.unique(shard_of(np.array([*aircraft]), count)).tolist():
                 shard = Shard(generation, index, count)
-                log, first = await self._history.log(shard.log), await self._first_tick(shard)
+                log = await self._history.log(shard.log)
+                first = await self._first_tick(shard, self._look.since)
                 tables += [t async for t in log.verdicts(first, await log.last_hint(), aircraft)]
         return pa.concat_tables(tables, promote_options="default")
 
@@ -208,10 +215,10 @@ class _Logged:
         """What a shard had read before its watermark reached the span holds nothing of it."""
         for generation, count in reversed([*enumerate(self._node.newest_layout.shard_counts)]):
             shard = Shard(generation, 0, count)
-            if before := await self._first_tick(shard) - 1:
+            if before := await self._first_tick(shard, self._look.since) - 1:
                 return (await (await self._history.log(shard.log)).progress_at(before)).consumed
         return {}
 
-    async def _first_tick(self, shard: Shard) -> int:
+    async def _first_tick(self, shard: Shard, now: float) -> int:
         log = await self._history.log(shard.log)
-        return await log.first_where(lambda summary: summary.progress.now >= self._look.since)
+        return await log.first_where(lambda summary: summary.progress.now >= now)
