@@ -34,6 +34,15 @@ def test_an_echo_opens_no_incident_however_slowly_it_sets_in(by, over_s):
     assert not stage.incidents
 
 
+@pytest.mark.parametrize("is_known", [False, True])
+def test_three_known_echoes_that_mimic_a_drag_open_no_incident(is_known):
+    """It flies along a coast, and those abreast of it are late, as if it were further out."""
+    stage = among((90, 30), (80, -20), (100, 5), (10, 250), (20, 160), (10, -230), (15, -150))
+    stage.model.clocks["echoing"][:3] = (2**32 - 1) * is_known
+    with_echoes(stage, setting_in(40, 880, 880, 900), range(7), passing_by(0, -10)).run()
+    assert bool(stage.incidents) != is_known
+
+
 def test_on_bearings_that_are_known_to_be_clear_the_same_growth_is_a_drag():
     stage = with_echoes(Stage(), setting_in(50, 900), (0, 1))
     stage.model.clocks["direct"] = 2**32 - 1

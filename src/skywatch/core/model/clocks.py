@@ -80,6 +80,9 @@ UNTRIED_SITE_M = 2000.0
 
 _DOUBTED_SITE_M = 500.0
 
+ECHO_M2 = 600.0**2
+"""Added to the variance of a copy from a bearing that is known to echo."""
+
 SECTORS = 32
 BEARINGS = np.array([sin_cos(360.0 * sector / SECTORS) for sector in range(SECTORS)])
 """East and north of the middle of each sector of the compass."""
@@ -118,7 +121,8 @@ CLOCK = np.dtype(
         ("state", "u2"),  # ClockState; wide enough to leave no padding, since models are hashed
         ("direct", "u4"),  # a bit for each sector from which it is known to hear no reflection
         ("slips_hz", "f4"),  # how often it is expected to step
-        ("elsewhere", "i8"),  # its next row in `Model.all_clocks`, as another region has it; or 0
+        ("echoing", "u4"),  # a bit for each sector from which it is known to hear only a reflection
+        ("elsewhere", "i4"),  # its next row in `Model.all_clocks`, as another region has it; or 0
     ],
     align=True,
 )
@@ -204,6 +208,12 @@ def sector_of(east: float, north: float) -> int:
 def may_echo(clock: Record, east: float, north: float) -> bool:
     """Whether a copy from this direction may be a reflection, and so up to 3 us from the line."""
     return not clock.direct >> sector_of(east, north) & 1
+
+
+@inner
+def is_echoed(clock: Record, east: float, north: float) -> bool:
+    """Whether it is known to be. This also takes the calibrator's own record of a clock."""
+    return bool(clock.echoing and clock.echoing >> sector_of(east, north) & 1)
 
 
 @inner

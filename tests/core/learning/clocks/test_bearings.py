@@ -40,6 +40,7 @@ def test_an_echo_is_never_called_direct_and_does_not_roughen_its_clock(late_s):
         world.run(1)
         if second > 20:
             assert not (world.clocks["direct"][echoing] & sum(1 << each for each in ARC)).any()
+    assert (world.clocks["echoing"][echoing] >> ARC[1] & 1).mean() > 0.8
     direct = world.clocks["direct"][:, None] >> sectors(world).T.astype(np.uint32) & 1
     in_reach = np.linalg.norm(world.place_m - world.site_m[:, None], axis=2) < 120e3
     assert world.usable.all() and direct[in_reach].mean() > 0.7

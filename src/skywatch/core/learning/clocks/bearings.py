@@ -14,10 +14,10 @@ import numpy as np
 
 from skywatch.base.geo import east_north_up
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.learning.clocks.consensus import ECHO_M2, Consensus, against_others, sight
+from skywatch.core.learning.clocks.consensus import Consensus, against_others, sight
 from skywatch.core.learning.clocks.tracks import points
 from skywatch.core.learning.clocks.window import point_of
-from skywatch.core.model.clocks import SECTORS, sector_of
+from skywatch.core.model.clocks import ECHO_M2, SECTORS, sector_of
 
 SECTOR = np.dtype([(name, "u2") for name in ("copies", "late", "early", "accuser", "accusers")])
 """The copies that could have shown an echo, those that did, and of how many aircraft."""

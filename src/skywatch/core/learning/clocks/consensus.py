@@ -15,13 +15,11 @@ from skywatch.base.geo import LIGHT_M_S, Point, dot, east_north_up, minus, moved
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.learning.clocks.tracks import line_variance_m2
 from skywatch.core.learning.clocks.window import Basis, Window, copy_at, point_of
-from skywatch.core.model.clocks import Proof, sector_of, site_variance_m2
+from skywatch.core.model.clocks import ECHO_M2, Proof, sector_of, site_variance_m2
 
 OUTLIER_SIGMAS: Final = 4.0
 FIXING: Final = 3
 """So many receivers fix a position by themselves."""
-ECHO_M2: Final = 600.0**2
-"""Added to the variance of a copy from a bearing that is known to echo."""
 
 _HONEST_M: Final = 60.0
 _LATENCY_S: Final = 0.35  # an honest position is this stale or early, one sigma

@@ -140,7 +140,8 @@ def _state(track: Record, place: Record, now: float) -> ClockState:
 @inner
 def _describe(track: Record, now: float, clock: Record) -> None:
     clock.reading_s, clock.island_s, clock.rate = track.reading_s, track.island_s, track.rate
-    clock.island, clock.vouched, clock.direct = track.island, vouched_at(track), track.direct
+    clock.island, clock.vouched = track.island, vouched_at(track)
+    clock.direct, clock.echoing = track.direct, track.echoing
     clock.noise_m = math.sqrt(track.noise_m2 * (1.0 + _TAILS * track.outliers))
     coasted_s, youth = now - clock.vouched + FRESH_S, 1.0 / (1.0 + track.lined_s / _KNOWN_S) ** 2
     wander_m2_s3 = max(track.wander_m2_s3, _RESTLESS_M2_S3 * youth)

@@ -15,7 +15,7 @@ from skywatch.core.learning.clocks.window import (
     message_of,
     point_of,
 )
-from skywatch.core.model.clocks import sector_of
+from skywatch.core.model.clocks import is_echoed
 
 HISTORY_S: Final = 30.0
 _VAGUE_M: Final = 400.0  # a peg less sure than this is no use
@@ -135,7 +135,7 @@ def take_pegs(
         if fit.agreeing:
             axes, track = east_north_up(point_of(message)), tracks[copy.receiver]
             _, east, north, up = sight(message, track, axes)
-            if track.echoing and track.echoing >> sector_of(east, north) & 1:
+            if is_echoed(track, east, north):
                 continue
             peg = pegs[count]
             peg.variance_m2 = expected(fit, east, north)[1] + (up * message.height_m) ** 2

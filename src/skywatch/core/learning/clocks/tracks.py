@@ -64,8 +64,8 @@ TRACK = np.dtype(
         # Its health.
         ("ties", TIES),
         ("vantage", VANTAGE),
-        ("direct", "u4"),  # as in CLOCK
-        ("echoing", "u4"),  # a bit for each sector from which it hears reflections
+        ("direct", "u4"),  # these two are as in CLOCK
+        ("echoing", "u4"),
         ("slips", "f4"),  # lines lost, fading over an hour
         ("lined_s", "f4"),  # and the time for which it had one
         ("vouched", "f8", VOUCHERS),  # when each of `vouchers` last agreed, latest first

@@ -11,7 +11,15 @@ from skywatch.base.geo import EQUATOR_RADIUS_M, dot, minus
 from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.judging.timing.ranges import Range, swap
-from skywatch.core.model.clocks import BEARINGS, SECTORS, Proof, is_site_doubted, site_variance_m2
+from skywatch.core.model.clocks import (
+    BEARINGS,
+    ECHO_M2,
+    SECTORS,
+    Proof,
+    is_echoed,
+    is_site_doubted,
+    site_variance_m2,
+)
 
 _HALF_SECTOR = math.pi / SECTORS
 _TOWN_M, _TOWN_SHARE = 30e3, 0.25  # the second of the distance between its furthest hearers
@@ -23,7 +31,7 @@ LASTING = 2.0  # on a variance that every message repeats, as the window expects
 
 @inner
 def allow_for_sites(ranges: Rows[Range], count: int) -> None:
-    """Lower the weights of ranges whose sites could be wrong in this direction.
+    """Lower the weights of ranges whose sites could be wrong in this direction, or echo in it.
 
     Neighbours' sites and clocks are fitted to each other, so a town is one witness of their errors.
     """
@@ -32,7 +40,8 @@ def allow_for_sites(ranges: Rows[Range], count: int) -> None:
         clock, site_m2 = entry.clock, _site_m2(entry)
         line_m2 = clock.bias_m * clock.bias_m
         repeated_m2 = _echoes(entry, ranges[:count], town_m2) * (site_m2 + line_m2)
-        entry.weight = 1.0 / (1.0 / entry.weight + LASTING * (site_m2 + repeated_m2))
+        echo_m2 = ECHO_M2 * is_echoed(clock, entry.east, entry.north)
+        entry.weight = 1.0 / (1.0 / entry.weight + LASTING * (site_m2 + repeated_m2) + echo_m2)
 
 
 @inner
