@@ -21,6 +21,7 @@ from skywatch.core.engine.judging.timing.dissent import Dissent
 from skywatch.core.engine.judging.timing.growth import Growth
 from skywatch.core.engine.judging.timing.height import Altitude, Height
 from skywatch.core.engine.judging.timing.misfit import Misfit
+from skywatch.core.engine.judging.timing.offsets import Offset
 from skywatch.core.engine.judging.timing.truth import Truth
 from skywatch.core.engine.judging.timing.window import Window
 from skywatch.core.engine.sequencing import records as sequencing
@@ -46,6 +47,7 @@ class Track(sequencing.Track):
     # A healthy track's verdicts need nothing from here to the fingerprint but `window.time`.
     window: Window
     growth: Growth
+    offset: Offset
     height: Height
     dissent: Dissent
     truth: Truth

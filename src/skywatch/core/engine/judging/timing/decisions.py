@@ -79,10 +79,10 @@ def _one_in(chance: int) -> float:
     return round(NormalDist().inv_cdf(1 / chance) ** 2, 1)
 
 
-# A growing error passes the limit only once, so these odds are short.
-_GROWN_CHI2, _HINTED_CHI2 = _one_in(18), _one_in(4)
-# Echoes that stay meet more aircraft than those that are setting in.
-_GROWN_LOG_ODDS, _STEADY_LOG_ODDS = math.log(10), math.log(30)
+# A growing error passes the limit only once, so these odds are short. They are shorter than they
+# seem, since `offsets` takes lasting errors for noise.
+_GROWN_CHI2, _HINTED_CHI2 = _one_in(50), _one_in(6)
+_LOG_ODDS = math.log(30)
 _LEAST_GAP_M = 250.0  # warm air bends a city's clocks by less, in the pattern of a far offset
 _TAUGHT_GAPS = 3.0  # two groups of young clocks can each be out by it, in opposite ways
 _PLAIN_M = 20_000.0  # two clocks seldom both step so far, unseen, just as a track begins
@@ -128,9 +128,8 @@ def least_log_odds(reason: int, is_beyond_echo: bool, grounds: int) -> float:
     """
     if not reason or confirms(reason) or grounds >= Grounds.LEAP.value:
         return 0.0
-    if reason == Reason.GROWTH_FEW_CLOCKS.value or reason == Reason.GROWTH_SMALL_CROWD.value:
-        return _GROWN_LOG_ODDS
-    return _STEADY_LOG_ODDS * (not is_beyond_echo)
+    grown = reason == Reason.GROWTH_FEW_CLOCKS.value or reason == Reason.GROWTH_SMALL_CROWD.value
+    return _LOG_ODDS * (grown or not is_beyond_echo)
 
 
 @inner

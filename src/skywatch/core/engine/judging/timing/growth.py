@@ -112,16 +112,6 @@ def had_parted(growth: Growth) -> bool:
 
 
 @inner
-def beyond_chi2(growth: Growth, time: float, near: honest.Disc) -> float:
-    """The chi-square by which the aircraft is now outside `near`. It is 0 if no one place fits."""
-    sums = _total(growth, time - growth.since)
-    if not rg.fits(sums, honest.FREE_M2):
-        return 0.0
-    free_chi2 = rg.solve(sums, honest.FREE_M2)[2]
-    return (honest.best_in(near, sums)[2] - free_chi2) / max(1.0, free_chi2 / max(sums[6], 1.0))
-
-
-@inner
 def witnesses(growth: Growth, time: float) -> tuple[int, int]:
     """How many receivers time it, and the fewest that would have to feign its growth: up to 3."""
     time_s, timing, seeing = time - growth.since, 0, 0
@@ -202,28 +192,6 @@ def _links_of(place: int) -> int:
 
 
 @inner
-def _total(growth: Growth, time_s: float) -> rg.Sums:
-    """What the pairs say of the offset at this time. As in `ranges`, they share one height."""
-    sums, tt, et, nt, rt = (0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0), 1.0, 0.0, 0.0, 0.0
-    for one in range(_SEATS):
-        for two in range(one):
-            if _counts(_pair(growth, one, two), time_s):
-                a, b = growth.seats[one], growth.seats[two]
-                east, north, sight2 = _sight(a, b)
-                gap_m, gap_m2 = pairs.predict(_pair(growth, one, two), time_s, sight2)
-                weight = 1.0 / (gap_m2 + a.lasting_m2 + b.lasting_m2)
-                # The pairs among n receivers say the same thing n / 2 times over.
-                among = 1 + max(_partners(growth, one, time_s), _partners(growth, two, time_s))
-                sums = rg.add(sums, rg.term(east, north, gap_m, weight), 2.0 / among)
-                tilt_m = float(a.tilt_m) - float(b.tilt_m)
-                pull = tilt_m * weight * 2.0 / among
-                tt, rt = tt + pull * tilt_m, rt + pull * gap_m
-                et, nt = et + pull * east, nt + pull * north
-    ee, en, nn, er, nr, rr, _ = rg.add(sums, rg.term(et, nt, rt, 1.0 / tt), -1.0)
-    return ee, en, nn, er, nr, rr, sums[6]
-
-
-@inner
 def _is_dragged(pair: Pair, a: Seat, b: Seat, least_m: float) -> bool:
     """Whether its gap is widening, and a fair part had grown when both clocks were vouched for."""
     whole_m = max(abs(pair.gap_m), least_m * math.sqrt(_sight(a, b)[2]))
@@ -292,14 +260,6 @@ def _new_seat(growth: Growth, entry: Range, time_s: float) -> int:
                 pair = _pair(growth, spare, other)
                 pair.messages = pair.quarrels = 0
     return spare
-
-
-@inner
-def _partners(growth: Growth, place: int, time_s: float) -> int:
-    count = 0
-    for other in range(_SEATS):
-        count += other != place and _counts(_pair(growth, place, other), time_s)
-    return count
 
 
 @inner

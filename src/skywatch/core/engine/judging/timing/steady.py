@@ -18,6 +18,7 @@ from skywatch.core.engine.judging.timing import (
     honest,
     misfit,
     odds,
+    offsets,
     seams,
     truth,
     window,
@@ -113,6 +114,7 @@ def weigh(
     # With those who dissent, since the first to see a drag-off is often alone in it.
     speed = honest.level_velocity(track, place)
     growth.follow(track.growth, ranges[:timed], time, speed, disc, near[2], track.allowed_m)
+    offsets.follow(track.offset, time, rg.total(ranges, timed)[0] if count < timed else sums, sums)
     track.growing = growth.is_parting(track.growth, time)
     if _awaits_confirming(track) and growth.is_beyond_three(track.growth, track.misfit.since):
         misfit.note_unfeigned(track.misfit)
@@ -155,7 +157,7 @@ def _drift_of(track: Track, near: honest.Disc, time: float) -> Drift:
     """An aircraft that is `near` its claim is too little out to be called spoofed."""
     clocks, to_feign = growth.witnesses(track.growth, time)
     return Drift(
-        beyond_chi2=growth.beyond_chi2(track.growth, time, near),
+        beyond_chi2=offsets.beyond_chi2(track.offset, near),
         to_feign=to_feign,
         clocks=clocks,
         hearers=int(track.fingerprint.finding.witnesses),
