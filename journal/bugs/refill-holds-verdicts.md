@@ -43,3 +43,6 @@ On nine machines of their own, in three more, it passed after 28 to 32 s, and th
 tests/history/archive/test_spreading.py. It is expected to fail. The held verdicts have no test.
 
 **Not tried.** A machine that copies could count as [slow](../slow-machines.md), so that no duty returns to it meanwhile. That would also send its feeders away after every short catch-up, and needs runs at peak to judge.
+
+**With five replicas** the routes that a copy fills are ones that no majority needs. In `benchmarks/repair.py`, a tick's commit took 0.34 s at most while a data centre copied.
+In the whole `world` the copy took 1.0 to 1.8 Gbit/s of each link, for 130 s, and verdicts fell further behind meanwhile. [Several causes](../small-repairs.md) other than the copy were found there.
