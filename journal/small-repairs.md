@@ -26,9 +26,12 @@ The third row is for followers in the middle and at one end. With both at the en
 | Each file was asked of the rightful holders, dead or not, and then of up to twenty others. | It is asked first of whoever reports it. | With 4 of 12 down, 25% of requests found nothing, and now under 10%. |
 | A new segment was copied in one burst. | 30 MB/s, unless the archive is behind. | |
 | Archivers in the returned data centre wrote segments from far replicas, and took 2.7 Gbit/s where their refill may take 1.2. | They write last while their servers copy. | Not run at full size by itself. |
+| In the next run they still took up to 3.0, beside 3.2 for the replicas. New segments came on top of the ration. | Those share it, and the refill waits until the replicas are copied. | The same. |
 | `first_id`, `lag_floor` and `connection` were stored as differences. | Plain, under zstd 1. | 7.46 to 6.96 bytes a row in a segment of the whole, and 18 ns of about 290. |
 
 Preferring whoever had just given a file gained nothing, and could leave one of a refill's two donors idle.
+
+Ten minutes after its first checkpoints, the whole's archive stood still for 50 s. The likely cause is the segment that takes all twelve. It only delays a trim, and was left.
 
 **Letting each shard write its own minute** was not built. Planning no longer limits the archive, and a shard has only its slice, so the proof that every reception is archived would rest on the scorers.
 

@@ -11,7 +11,7 @@ import pytest
 
 from skywatch.cluster.config import Layout, Machine, NodeSpec, Role
 from skywatch.cluster.health import SHARE_OF
-from skywatch.history.archive import node, planning
+from skywatch.history.archive import backlog, node, planning
 from skywatch.history.archive.backlog import Backlog
 from skywatch.history.archive.building import Builder
 from skywatch.history.archive.catalogue import Catalogue, Segment
@@ -299,8 +299,11 @@ def test_among_many_archivers_no_segment_waits_long_for_one_that_has_died(run, m
     run(story, machines="abcdefghijklmnopqrstuvwx")
 
 
-def test_no_segment_is_written_in_a_data_centre_whose_replicas_are_being_copied(run, monkeypatch):
-    build, writers = Builder.build, set()
+def test_a_data_centre_that_copies_replicas_writes_and_refills_no_segment(run, monkeypatch):
+    build, writers, copying = Builder.build, set(), {"a"}
+
+    async def ask_keeper(_bus, machine):
+        return [COPYING] * (machine in copying)
 
     async def noted(builder, before):
         writers.add(builder._node.machine)
@@ -313,7 +316,16 @@ def test_no_segment_is_written_in_a_data_centre_whose_replicas_are_being_copied(
         rig.change_layout(machines=machines, nodes=[*rig.layout.nodes, *servers])
         await asyncio.sleep(400)
         assert {places[machine] for machine in writers} == {"y", "z"}
+        rig.pipeline.kill()
+        await asyncio.sleep(200)
+        held = rig.held("d")
+        rig.empty_the_disk("d")
+        await asyncio.sleep(30)
+        assert len(rig.held("d")) < len(held) / 2
+        copying.clear()
+        await asyncio.sleep(30)
+        assert rig.held("d") >= held
 
     monkeypatch.setattr(Builder, "build", noted)
-    monkeypatch.setattr(node, "ask_keeper", lambda _, m: asyncio.sleep(0, [COPYING] * (m == "a")))
+    monkeypatch.setattr(backlog, "ask_keeper", ask_keeper)
     run(story, machines="abcdef")

@@ -16,6 +16,7 @@ from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.placement import COPIES, ENOUGH_TO_TRIM, ranked
 from skywatch.storage.log import Bus
+from skywatch.storage.log.jetstream.keepers import COPYING, ask_keeper
 
 REPORT_S: Final = 2.0
 _SILENT_REPORTS: Final = 3.5
@@ -72,6 +73,15 @@ class Backlog:
         return places.count(layout.places.get(self._node.machine, "")) * (
             len(layout.datacenters) > 1
         )
+
+    async def are_replicas_coming(self) -> bool:
+        """From other data centres to this one. They fill its links, and its logs are read afar."""
+        layout, bus = self._node.newest_layout, self._node.store.bus
+        if len(layout.datacenters) < 2:
+            return False
+        here = layout.places.get(self._node.machine)
+        asking = (ask_keeper(bus, name) for name in layout.servers if layout.places[name] == here)
+        return any(COPYING in said for said in await asyncio.gather(*asking))
 
     def writers(self, number: int) -> int:
         return sum(number == report.writing for report in self._reports())

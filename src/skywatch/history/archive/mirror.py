@@ -83,7 +83,9 @@ class Mirror:
         """A new segment. Raises Unavailable or OSError."""
         async with self.lock(segment):
             if not await asyncio.to_thread(self._folder.has_sound, segment):
-                await self.for_new.copy(segment, self._folder, ration=pace)
+                is_shared = self._lacking and self._backlog.refilling_here()
+                ration = self._ration if is_shared else pace
+                await self.for_new.copy(segment, self._folder, ration=ration)
             if segment.number <= self._surveyed and not self._belongs_here(segment.number):
                 self._surplus.add(segment.number)
 
@@ -142,7 +144,10 @@ class Mirror:
 
     async def _refill(self) -> None:
         while True:
-            number, began = await self._refills.get(), self._node.now()
+            number = await self._refills.get()
+            while await self._backlog.are_replicas_coming():  # which verdicts depend on
+                await asyncio.sleep(_RETRY_S)
+            began = self._node.now()
             await self._node.way.give()
             segment = await self._catalogue.get(number)
             try:

@@ -29,7 +29,6 @@ from skywatch.history.archive.placement import COPIES
 from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.sources import Unavailable
 from skywatch.storage.log import Conflict, Trimmed
-from skywatch.storage.log.jetstream.keepers import COPYING, ask_keeper
 
 SEGMENT_S: Final = 30.0
 """The shortest that a segment spans, unless it would be too large."""
@@ -141,7 +140,7 @@ class Archiver:
             if not (segment := self._next_to_write()):
                 await backlog.news()
                 continue
-            place = backlog.place(segment.number) + COPIES * await self._would_read_from_afar()
+            place = backlog.place(segment.number) + COPIES * await backlog.are_replicas_coming()
             await asyncio.sleep(_YIELD_S * place)
             if segment != self._next_to_write():
                 continue
@@ -152,15 +151,6 @@ class Archiver:
             except Trimmed:  # only archivers trim what is archived, and only behind two copies
                 backlog.update(archived=max(backlog.archived, segment.number))
             backlog.update(writing=0)
-
-    async def _would_read_from_afar(self) -> bool:
-        """While its data centre's replicas are being copied, which fills its links already."""
-        layout, bus = self._node.newest_layout, self._node.store.bus
-        if len(layout.datacenters) < 2:
-            return False
-        here = layout.places.get(self._node.machine)
-        asking = (ask_keeper(bus, name) for name in layout.servers if layout.places[name] == here)
-        return any(COPYING in said for said in await asyncio.gather(*asking))
 
     def _next_to_write(self) -> Segment | None:
         """Whichever of a segment's holders is free writes it, unless all hold everything."""
