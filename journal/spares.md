@@ -66,4 +66,7 @@ We read the causes from the code, and staged the first three with answers that t
 At 070f97ff the whole recorded about 1.05 copies with no fault. After a cut of ten minutes, a returned node with 201 million copies dropped 0.1 to 1 million a second, and had 148 million left after 120 s.
 During that cut, the surviving pairs dropped only about half of their second copies. A commit of over 0.6 s leaves a node not well for 5 s, and two such nodes did not wait for each other. One of them now does. That this was the cause is a guess.
 
+The slowest returned node dropped under 0.1 million a second at first, and spent a seventh of its time matching. What sifting had left could be 400,000 copies at most, was sifted again after every entry, and left only as fast as the shards took it.
+Now 3 million may be left, and only the first and last of them are sifted again. That is staged, and was not run on the whole.
+
 A backlog's copy costs 150 ns to hold, 20 bytes of disk with the spare file, and 90 ns to read back and drop. The node must hold them all, since it cannot know what the others got.

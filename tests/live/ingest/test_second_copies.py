@@ -72,7 +72,7 @@ class Crowd:
         self.recorded_at = np.full(len(heard), np.inf)
         self.first_read, self.first_logged = np.full((2, len(heard)), np.inf)
         self.made_sooner = np.zeros(len(heard), bool)  # by a copy that was recorded after another
-        self.disks = [Disk() for _ in MACHINES]
+        self.disks, self.recorders = [Disk() for _ in MACHINES], {}
         self.nodes = [world.spawn(machine, self.ingest) for machine in MACHINES]
 
     def time(self):
@@ -116,6 +116,7 @@ class Crowd:
 
         outlet = Outlet(commit, lambda _: asyncio.sleep(0))
         recorder = Recorder(outlet, last, self.disks[index], self.every_s)
+        self.recorders[index] = recorder
         courier = Courier(store.bus, index, recorder.spares, MACHINES.__getitem__)
         jobs = courier.run(), recorder.commit_each_tick(), recorder.hold_while_slow()
         await asyncio.gather(*jobs, self.read(index, recorder, courier))
@@ -330,6 +331,26 @@ def test_a_node_that_returns_over_full_links_drops_its_backlog_and_its_live_copi
         assert crowd.copies()[is_its_own & (heard_s > 75)].mean() < 1.1
 
     simulate(scenario, 0, spread=True)
+
+
+def test_what_is_left_of_a_backlog_does_not_hold_up_the_sifting_of_the_rest(monkeypatch):
+    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 1)
+    monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 200)
+
+    async def scenario(world):
+        crowd = Crowd(world, 70, 0.4)
+        crowd.delays_s = [0.0] * 3
+        await asyncio.sleep(5)
+        world.isolate("a")
+        crowd.delays_s[1:] = 1.0, 1.0  # so the first 10 s of its backlog have their first times
+        await asyncio.sleep(10)
+        crowd.delays_s[1:] = 0.0, 0.0
+        await asyncio.sleep(50)
+        world.cuts.clear()
+        await asyncio.sleep(25)
+        assert 600 < crowd.recorders[0].backlog < 1000
+
+    simulate(scenario, 0)
 
 
 def test_no_live_copy_is_left_to_a_log_that_has_a_backlog(monkeypatch):

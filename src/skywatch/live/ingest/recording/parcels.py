@@ -36,6 +36,9 @@ OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry, at a `pace` of 1. They cost scorers more than live ones."""
 SIFTED_RECEPTIONS: Final = 400_000
 """More of a backlog, after each entry. It takes about 40 ms."""
+MOST_LEFT: Final = 3_000_000
+"""Receptions (140 MB) that sifting has left, which stay in memory. Until then it goes on, however
+slowly the shards take them."""
 HOLD_AFTER_S: Final = 0.3
 KEPT_IN_MEMORY: Final = 1_000_000
 """Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
@@ -55,6 +58,8 @@ HELD_BYTES: Final = 26
 
 _PROMPT_TICKS = 2
 _HALF_TICK_S = 0.1
+_UNTOLD_S = 30.0  # before a waiting parcel. Few receivers are in none of those between.
+_LONGEST_RUN = 3  # in parcels
 _EXCESS_SAVES = 0.95
 _PARCELS_PER_S = 1_000_000  # far more than any node numbers
 
@@ -85,7 +90,7 @@ class Parcel:
         """Its file stays whole."""
         left = self.of(self.time, batch, backlog=self.backlog)
         self.count, self.cost, self.receivers = left.count, left.cost, left.receivers
-        self.batch, self.sifted = batch, True
+        self.batch = batch
 
     def is_fresh(self, through: float) -> bool:
         return not self.backlog and self.time > through - FRESH_S
@@ -339,7 +344,8 @@ class Parcels:
     def free_memory(self) -> None:
         kept = 0
         for parcel in self._waiting.values():
-            if parcel.held and parcel.batch and not parcel.is_fresh(self.through):
+            is_on_disk = parcel.held and not parcel.sifted
+            if is_on_disk and parcel.batch and not parcel.is_fresh(self.through):
                 kept += parcel.count
                 if kept > KEPT_IN_MEMORY:
                     parcel.batch = None
@@ -392,19 +398,28 @@ class Parcels:
         self.ticks_behind = self.ticks_behind - ticks if self.is_entry_due else 0
 
     def to_sift(self) -> dict[int, Parcel]:
-        """A run may go on in the next parcels, so what is left is sifted again with those."""
+        """The next unsifted parcels, and again some of what is left of the others.
+
+        That is the first of it, for which receipts may have come since, and the last, in which a
+        run may have begun.
+        """
         self._sifting_from = math.inf
         if self.is_held_back or not self.spares.has_receipts:
             return {}
         old, chosen = self._old(), {}
-        left = sum(each.count for each in old.values() if each.sifted)
-        room = left + SIFTED_RECEPTIONS * (left < SIFTED_RECEPTIONS)
+        left = [number for number, parcel in old.items() if parcel.sifted]
+        room = SIFTED_RECEPTIONS * (sum(old[n].count for n in left) < MOST_LEFT)
+        again = SIFTED_RECEPTIONS // 2
         for number, parcel in old.items():
             if parcel.time >= self.owed_from:
                 self._sifting_from = number
-            if room <= 0 or parcel.time >= self.owed_from:
                 break
-            chosen[number], room = parcel, room - parcel.count
+            if parcel.sifted and (again > 0 or number in left[-_LONGEST_RUN:]):
+                chosen[number], again = parcel, again - parcel.count
+            elif not parcel.sifted:
+                if room <= 0:
+                    break
+                chosen[number], room = parcel, room - parcel.count
         return chosen
 
     def sift(self, batches: dict[int, Batch]) -> None:
@@ -417,6 +432,7 @@ class Parcels:
             self._sifting_from = min([self._sifting_from, *new])
         for (number, batch), receptions in zip(batches.items(), after, strict=True):
             old[number].keep_only(batch._replace(receptions=receptions))
+            old[number].sifted = True
 
     def _old(self) -> dict[int, Parcel]:
         return {n: each for n, each in self._waiting.items() if not each.is_fresh(self.through)}
@@ -436,7 +452,8 @@ class Parcels:
     def _with_true_uptimes(self, batch: Batch, waiting: list[Parcel]) -> Batch:
         """An uptime says that a receiver's copies are all in this log. So it must not cover any
         that wait, or were dropped."""
-        uptimes = batch.uptimes
+        latest = max((each.time for each in waiting), default=0.0)
+        uptimes = batch.uptimes.compress(batch.uptimes["through"] > latest - _UNTOLD_S)
         newest = np.zeros(int(uptimes["receiver"].max(initial=0)) + 1)
         newest[uptimes["receiver"]] = self.spares.dropped_until(uptimes)
         earliest = uptimes["since"].min(initial=math.inf)

@@ -145,7 +145,8 @@ class Receipts:
         return [Matches(*(each[start:end] for each in whole)) for start, end in edges]
 
     def _enter(self, receipts: Array) -> None:
-        if 4 * (self._filled + len(receipts)) > 3 * len(self._table):
+        """Most look-ups find nothing, which takes long in a full table."""
+        if 3 * (self._filled + len(receipts)) > len(self._table):
             self._rebuild(len(receipts))
         keyed.move(receipts, self._table)
         self._filled += len(receipts)
@@ -159,7 +160,7 @@ class Receipts:
     def _rebuild(self, more: int) -> None:
         table = self._table
         kept = table.compress((table["count"] > 0) & (table["age"] < 2))
-        size = max(2 << (len(kept) + more).bit_length(), _SMALLEST_TABLE)
+        size = max(4 << (len(kept) + more).bit_length(), _SMALLEST_TABLE)
         self._table, self._filled = np.zeros(size, RECEIPT), len(kept)
         keyed.move(kept, self._table)
 
