@@ -44,6 +44,9 @@ SCENES = {
     "a guessed time before an after_seq": draw(20068),
     "a stalled log and a common step": draw(20447),
     "a loop that second paths count": draw(20376),
+    "an old place that seems far ahead": draw(70254),
+    "a place before a message that was sent sooner": draw(70023),
+    "an early time that passes for a hover": draw(70017),
 }
 
 

@@ -258,8 +258,10 @@ def note_further_copy(aircraft: Aircraft, reception: Record) -> None:
 
 @inner
 def _is_sure(aircraft: Aircraft, message: Message, order: int) -> bool:
-    """A place is not, among guessed times: they bend a track, and a loop passes old places."""
-    guessed = message.footing == Footing.BEHIND.value
+    """A place is not if it is too far ahead to have been flown. Nor is it among guessed times,
+    which bend a track, since a loop passes old places."""
+    guessed = aircraft.last_time + message.lead_s > message.first_seen + SETTLE_S
+    guessed |= message.footing == Footing.BEHIND.value
     guessed |= is_led_by_slow_feeds(aircraft, aircraft.last_time)
     return order > 0 and not (order == _BY_PLACE and guessed)
 

@@ -109,7 +109,7 @@ def after_seq(gap: Gap, aircraft: Aircraft, message: Message) -> int:
         after = _by_time(gap.entries, time)
     agreed = abs(gap.placed - time) < _ROOM_S and gap.on_path
     agreed &= gap.beside == gap.after or among_proven  # else the next has no place to compare with
-    agreed = agreed and time < gap.entries[gap.after].time + _LEAST_APART_S
+    agreed = agreed and time < gap.entries[gap.after].time
     steady = message.counters or (message.prompt and message.spread_s < SURE_S)
     ordered = aircraft.unordered_at < time or aircraft.clear_from < time < aircraft.clear_until
     if agreed and steady and ordered:

@@ -111,8 +111,10 @@ def _may_be_of_another(
     if arrival.reception.clock:
         return arrival.sent > until + APART_S and is_zeroed(arrival, tick.feeds)
     overdue = repeats.heard_at(arrival, tick.feeds) > time + repeats.OVERDUE_S
-    recurs = repeats.may_recur(aircraft, time)
-    return overdue and (recurs or repeats.hovers(aircraft, arrival.reception, time, tick.feeds))
+    return overdue and (
+        repeats.may_recur(aircraft, time)
+        or repeats.hovers(aircraft, arrival.reception, time, until, tick.feeds)
+    )
 
 
 @inner

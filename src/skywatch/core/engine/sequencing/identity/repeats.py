@@ -211,10 +211,14 @@ def may_recur(aircraft: Aircraft, time: float) -> bool:
 
 
 @inner
-def hovers(aircraft: Aircraft, reception: Record, time: float, feeds: Rows[Feed]) -> bool:
-    """Whether it is still where its bytes from `time` put it, so that this copy may be a repeat."""
+def hovers(
+    aircraft: Aircraft, reception: Record, time: float, until: float, feeds: Rows[Feed]
+) -> bool:
+    """Whether it has stayed where it was at `time`, or by `until`, so that this may be a repeat."""
+    time = max(time, until - SETTLE_S - LONGEST_BATCH_S)
+    stayed = aircraft.last_time > time + _HOVERED_S and aircraft.last_generation
     guessed = _is_behind(reception, feeds) or is_led_by_slow_feeds(aircraft, aircraft.last_time)
-    if guessed or aircraft.last_time < time + _HOVERED_S or not aircraft.last_generation:
+    if guessed or not stayed:
         return False
     lat, lon = cpr.decode_near(
         int(np.int64(reception.body)), aircraft.route.lat, aircraft.route.lon
@@ -255,8 +259,9 @@ def _is_overdue(
     few = registers.get(register, SENDINGS) <= 2  # a slow copy may have dated the last
     ahead_s = OVERDUE_S if few or twin else NEXT_SENDING_S
     silent = registers.is_unjudged(register, time - OVERDUE_S, time + ahead_s)
-    first = registers.first_of(register)
-    return silent and (_are_likely(register, aircraft) or hovers(aircraft, reception, first, feeds))
+    first, until = registers.first_of(register), registers.all_by(register)
+    likely = _are_likely(register, aircraft) or hovers(aircraft, reception, first, until, feeds)
+    return silent and likely
 
 
 @inner
