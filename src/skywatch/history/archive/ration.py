@@ -11,11 +11,10 @@ DATACENTER_BYTES_PER_S: Final = 150e6
 
 
 class Ration:
-    def __init__(
-        self, sharers: Callable[[], int], bytes_per_s: float = DATACENTER_BYTES_PER_S
-    ) -> None:
+    def __init__(self, sharers: Callable[[], int], bytes_per_s: float | None = None) -> None:
         """`sharers` counts those who share that rate. Zero sets no limit."""
-        self._sharers, self._bytes_per_s, self._free_at = sharers, bytes_per_s, 0.0
+        self._sharers, self._free_at = sharers, 0.0
+        self._bytes_per_s = bytes_per_s or DATACENTER_BYTES_PER_S
 
     async def take(self, size: int) -> None:
         """Wait until that many bytes may be fetched."""
