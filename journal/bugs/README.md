@@ -94,6 +94,7 @@ For each, a test stages two worlds that give the same bytes.
 - [brief-full-disk-stops-all](brief-full-disk-stops-all.md): With one machine down, five seconds of a full disk on another stopped every verdict
 - [broken-aircraft-date-event](broken-aircraft-date-event.md): Aircraft that were broken already dated an event minutes early
 - [broken-ipv6-stops-feeder](broken-ipv6-stops-feeder.md): `skywatch feed` never connected if a name's first address was silent
+- [busy-shard-stays-late](busy-shard-stays-late.md): A busy shard that was late could stay late for one slow log
 - [busy-twins-exported-twice](busy-twins-exported-twice.md): `export` doubled a busy counterless feed after a pause, a slow takeover or a late redial
 - [calibrator-deaf-after-add](calibrator-deaf-after-add.md): A calibrator that missed `receivers add` never learned again
 - [catching-up-splits-event](catching-up-splits-event.md): A dispatcher that caught up on one shard first split an attack

@@ -19,15 +19,18 @@ from skywatch.live.scoring.pacer import (
 )
 
 
-def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines="", told=()):
+def run(
+    *logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines="", told=(), busy=0.0
+):
     """Each log is a list of (arrival, through). Returns (clock, input) for every tick.
 
     The first one's node says that it is stalled from the first time of `told` to the second.
+    A tick takes `busy` seconds for each second that it advances.
     """
     pacer = Pacer(0.0, dict.fromkeys(range(len(logs)), Consumed()))
     pacer.domains = dict(enumerate(machines))
     batch = empty_batch()._replace(receptions=np.zeros(receptions, RECEPTION))
-    offered, ticks = [0] * len(logs), []
+    offered, ticks, free_at = [0] * len(logs), [], 0.0
     for clock in (step / 100 for step in range(round(until_s * 100))):
         if paused(clock):
             continue
@@ -40,8 +43,10 @@ def run(*logs, until_s=30.0, paused=lambda clock: False, receptions=0, machines=
                     break
                 offered[ingest] += 1
                 pacer.offer(ingest, Slice(offered[ingest], through, through, batch), clock)
-        if due := pacer.step(clock, clock):
+        before = pacer.now
+        if clock >= free_at and (due := pacer.step(clock, clock)):
             ticks.append((clock, due))
+            free_at = clock + busy * (due.now - before)
     return ticks
 
 
@@ -135,6 +140,21 @@ def test_a_log_that_does_not_gain_on_the_clock_after_an_outage_is_passed_over(ar
     behind = log(lambda at: at if at <= 5 else arrival(at), 130)
     ticks = run(behind, RESTARTED, RESTARTED, until_s=130)
     assert longest_lag_s(ticks, since_s=105) < GRACE_S + 0.02
+
+
+@pytest.mark.parametrize("busy", [0.0, 0.3, 0.5, 0.7])
+@pytest.mark.parametrize("speed", [1.0, 1.1])
+def test_a_busy_shard_that_starts_late_does_not_stay_late_for_a_slow_log(speed, busy):
+    slow, prompt = log(lambda at: 9.6 + at / speed, 70), log(last_s=70)
+    ticks = run(slow, prompt, prompt, until_s=70, paused=lambda clock: clock < 10, busy=busy)
+    assert longest_lag_s(ticks, since_s=55) < 1
+
+
+@pytest.mark.parametrize("busy", [0.0, 0.3, 0.5, 0.7])
+def test_a_busy_shard_passes_over_no_log_that_gains_on_the_clock(busy):
+    gaining, prompt = log(lambda at: max(at, 19.6 + at / 2.5), 70), log(last_s=70)
+    ticks = run(gaining, prompt, prompt, until_s=70, paused=lambda clock: clock < 20, busy=busy)
+    assert is_in_order(ticks)
 
 
 def test_after_an_outage_a_log_is_awaited_longer_but_not_for_good_if_the_other_is_idle():

@@ -136,8 +136,9 @@ class Pacer:
         self.machines: Mapping[int, str] = {}  # the same
         self.survives = 1  # so many machines' failures count as one data centre's
         self._busy_at = -math.inf  # the uptime of the last step at which any log was ahead
-        self._holding_up: list[_Log] = []  # the logs for which that step waited
+        self._holding_up: list[_Log] = []  # the logs that let that step go no further
         self._spending = 1.0  # of their patience, each second
+        self._most_spent_s = math.inf  # a tick, however slow, costs at most what its input earned
         self._backlog_at = -math.inf  # the uptime at which a tick last took any
         self._transit_s = 0.0  # how old input is as it falls due, when the shard has waited for it
         self._has_waited = False
@@ -223,11 +224,13 @@ class Pacer:
         now = self._next_time(clock, uptime_s)
         # A tick may leave the time as it is, to make room for a log whose queue is full of old
         # entries. Otherwise that log could never catch up while the others are stopped.
-        if now == self.now and not any(map(self._is_blocked, self._logs)):
-            if self.is_waiting:
-                logs = self._logs.values()
-                self._holding_up = [log for log in logs if log.reached <= now + _ROUNDING_S]
-                self._spending = 1.0 if any(log.waiting for log in logs) else SLOW_SPENDING
+        waits = now == self.now and not any(map(self._is_blocked, self._logs))
+        if self.is_waiting:
+            logs = self._logs.values()
+            self._holding_up = [log for log in logs if log.reached <= now + _ROUNDING_S]
+            self._spending = 1.0 if any(log.waiting for log in logs) else SLOW_SPENDING
+            self._most_spent_s = math.inf if waits else (now - self.now) / LEAST_SPEED
+        if waits:
             self._has_waited = True
             return None
         self._note_transit(clock - now)
@@ -259,11 +262,12 @@ class Pacer:
         return TickInput(now, consumed, slices, lagging)
 
     def _count_patience(self, clock: float, uptime_s: float) -> None:
-        """It is given as the shard resumes, spent while it waits, and ends once on time."""
+        """It is given as the shard resumes, spent by holding it up, and ends once on time."""
         away_s, lag_s = uptime_s - self._busy_at, clock - self.now
         for log in self._holding_up:
             heard = uptime_s < log.stalled_at + _HEARD_S
-            log.patience_s -= away_s * (SLOW_SPENDING if heard else self._spending)
+            spent_s = away_s * (SLOW_SPENDING if heard else self._spending)
+            log.patience_s -= min(spent_s, self._most_spent_s)
         self._holding_up = []
         for log in self._logs.values():
             if lag_s <= BEHIND_S and log.reached > clock - PROMPT_S:
