@@ -75,7 +75,7 @@ The third of those pairs of `world`, in milliseconds a second. Both connections'
 | all else | 260 | 119 | 20 | Connections' columns are kept between ticks, and single compiled passes replace NumPy's. It is paid twice here, since two nodes share the load. |
 | the node | 584 | 356 | about 150 | |
 
-The floors but for `recv` are estimates. The passes' results are unchanged: a digest of all batches from half a minute of `growth` was equal.
+The floors but for `recv` are estimates. The passes' results are unchanged: a digest of all batches from half a minute of `growth` was equal, and so was every batch of two jammed worlds, one of them also without counters and in sweeps.
 
 Parsing by words had gained nothing the first time. That version may have kept a branch on the frame's length. This one took 65 ns a reception alone, against 218.
 

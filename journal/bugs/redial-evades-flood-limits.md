@@ -20,5 +20,6 @@ Tests: `test_a_receiver_that_dials_quickly_gets_no_fresh_allowances` and
 Keeping every receiver's addresses twice would cost a look-up for each reception, so that begins only once its feeds have together spent 1,000. Of 16,000 addresses on four connections, 4,000 now pass, and the receiver is quarantined.
 It costs 0.05 ms a tick with 4,500 feeds. Test: `test_a_receivers_further_connections_bring_no_further_allowances`.
 
-**Still open.** Each node has its own allowance, until a quarantine reaches it, and the limits on copies are for each connection. Sharing between nodes would need the addresses in their reports.
+**Still open.** Each node has its own allowance, until a quarantine reaches it, and the limits on copies are for each connection. Sharing between nodes would need the addresses in their reports,
+and even that would not stop a feeder that dials every node within the second between reports. So the bound must come from where all nodes' copies meet, in the shards. That is not built.
 `test_a_receivers_further_nodes_bring_no_further_allowances` is expected to fail.

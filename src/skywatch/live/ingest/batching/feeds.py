@@ -16,7 +16,14 @@ from skywatch.live.ingest.connections.connection import Connection
 from skywatch.live.ingest.connections.sweep import CONNECTIONS_PER_SENDER
 
 _FEED = np.dtype(
-    [("receiver", "i4"), ("connection", "u2"), ("open", "?"), ("stamp", "u4"), ("opened", "f8")],
+    [
+        ("receiver", "i4"),
+        ("eldest", "i4"),  # the first feed that this receiver had
+        ("connection", "u2"),
+        ("open", "?"),
+        ("stamp", "u4"),
+        ("opened", "f8"),
+    ],
     align=True,
 )
 
@@ -61,7 +68,7 @@ class Feeds:
         self._counts[receiver] += 1
         count = self._first_count + self._counts[receiver]
         number = (self._ingest << 8 | count & 0xFF) & 0xFFFF
-        self.table[feed] = receiver, number, True, stamps.FIRST, now
+        self.table[feed] = receiver, known[0], number, True, stamps.FIRST, now
         self.hubs.pop(receiver << 16 | number, None)
         if isinstance(connection.sender, str):
             self.hubs[receiver << 16 | number] = connection.sender

@@ -37,7 +37,7 @@ class _View:
 class Siblings:
     def __init__(self, intake: Intake, feeds: Feeds) -> None:
         self._intake, self._feeds = intake, feeds
-        self._met: Array = np.zeros(0)  # by receiver: the addresses that its feeds have ever met
+        self._met: Array = np.zeros(0)  # by eldest feed: the addresses that all have met
         self._spent: Array = np.zeros(0)  # and those that it has yet to earn again
         self._views: defaultdict[int, _View] = defaultdict(_View)
         self._time = 0.0
@@ -64,10 +64,12 @@ class Siblings:
                 self._intake.quarantine(feeds, now + QUARANTINE_S, Reason.ADDRESS_FLOOD)
 
     def _watched(self, earned: float) -> set[int]:
-        owners = self._feeds.receivers
+        receivers = self._feeds.receivers
+        owners = self._feeds.table["eldest"][: len(receivers)]
         met = np.bincount(owners, self._intake.addresses_met(slice(len(owners))))
         before, spent = (
             np.append(it, np.zeros(len(met) - len(it))) for it in (self._met, self._spent)
         )
         self._met, self._spent = met, (spent - earned).clip(0) + met - before
-        return {*np.flatnonzero((self._spent > _WATCHED_FROM) & (np.bincount(owners) > 1)).tolist()}
+        watched = np.flatnonzero((self._spent > _WATCHED_FROM) & (np.bincount(owners) > 1))
+        return {*receivers[watched].tolist()}

@@ -147,7 +147,7 @@ class Gossip:
 
     def _compare(self, report: Report, feeds: Array, receivers: Array, now: float) -> None:
         if len(report.described):
-            shared = np.isin(receivers, report.described)
+            shared = np.isin(receivers, report.described, kind="table")
             stations = report.stations[np.searchsorted(report.described, receivers[shared])]
             self._batcher.intake.compare(feeds[shared], stations, now)
 
