@@ -50,7 +50,7 @@ After each commit, a node sends each receiver's other node a *receipt*: a hash o
 Nothing is dropped without a receipt, so a fault can only leave both copies. Both also stay if the feed has no counter, or if one connection lacks a frame of the run.
 A copy that the node read before the recorded one stays too, since it has the reception's first time.
 
-Each node is first for half of the receivers that it shares, unless it is slow or has a backlog. A healthy node then keeps its own live copies. The second keeps the receiver as a [spare](spares.md) while receipts keep coming in time: its copies sit out 0.4 s, and are on a disk
+Each node is first for half of the receivers that it shares, unless it is slow or has a backlog. A healthy node then keeps its own live copies. The second keeps the receiver as a [spare](spares.md) while receipts keep coming in time: its copies sit out 0.4 s, or 0.8 s while receipts are slow, and are on a disk
 0.8 s after they may have arrived. `skywatch feed`'s copies never wait.
 
 Receipts are kept for 12 minutes for a node that does not answer. When it returns, it drops 400,000 receptions of its backlog for each entry, however busy the shards are.

@@ -15,7 +15,7 @@ the archive and the scorers all had each reception twice. The plan was to leave 
 | the sieve, and other Python and NumPy | 263 | |
 | all | 580 | |
 
-So leaving it unparsed is worth a sixth, and the node's own bookkeeping was worth nearly half.
+So leaving it unparsed is worth a sixth, and the node's own bookkeeping was worth nearly half. That share [is the same now](ingest-cost.md#what-stands-in-the-way).
 
 ## Options
 
@@ -24,8 +24,8 @@ So leaving it unparsed is worth a sixth, and the node's own bookkeeping was wort
 | Hashes of each read, and the spare keeps the bytes until the first node has committed | Not built. If the first node dies after its hash, the bytes are only in the spare's memory for up to 2.2 s. To keep the promised second the spare must give up at 0.8 s, and then an early hash gains nothing over a receipt. |
 | The same with a deadline of 0.8 s | Not built. Two nodes never read at one instant, so some flush falls between their reads in every entry. Each such miss wakes a feed whose floor, repeats and allowances are cold. A prototype's feeds woke twice a minute. And the copy that was read first would often be the one dropped. |
 | Write the spare's raw bytes to its disk | Not built. It is 118 bytes a reception, as much as all else that the cluster writes. A cut-off node would hold nine times as much as it does. |
-| With entries of 0.6 s, wait on the disk for the next entry | Built, and not kept. When the first node failed, copies were recorded 1.25 s after they were heard, where the tests allow 1. |
-| **Parse both, and let a spare's copies sit out one entry of at most 0.4 s** | Kept. Both nodes know every feed, so a failure wakes nothing. Receipts are unchanged, so nodes of 0.5 take part. |
+| With entries of 0.6 s, wait on the disk for the next entry | Built, and not kept. When the first node failed, copies were recorded 1.25 s after they were heard, where the tests allow 1. The longer wait below does the same, but only while receipts are slow. |
+| **Parse both, and let a spare's copies sit out 0.4 s, or 0.8 s where receipts are slow** | Kept. Both nodes know every feed, so a failure wakes nothing. Receipts are unchanged, so nodes of d751e578 take part. |
 
 ## The rules
 

@@ -42,7 +42,7 @@ from tests.storage.log.virtual import Process
 from tests.support.cluster import uuid_of
 
 RECEIVERS = 6
-ENTRY_S = 0.2, 0.2, 0.4, 0.6  # by seed. Large clusters have 0.4, and had 0.6 in release 0.5.
+ENTRY_S = 0.2, 0.2, 0.4, 0.6  # by seed. Large clusters have 0.4, and once had 0.6.
 NODE_FAULTS = "crash", "stop", "freeze", "disk"
 FAULTS = *NODE_FAULTS, "cut", "one way", "server", "no majority", "no server", "slow"
 _WAKING_S = 3.2  # a node that was frozen asks who may feed, and for its receipts, before it reads
