@@ -47,6 +47,10 @@ SCENES = {
     "an old place that seems far ahead": draw(70254),
     "a place before a message that was sent sooner": draw(70023),
     "an early time that passes for a hover": draw(70017),
+    "a counted sending that takes the first one's copies": draw(70536),
+    "a delay that has just ended": draw(70812),
+    "counters that step back alike against their streams": draw(70971),
+    "a first level from short queues": draw(70667),
 }
 
 

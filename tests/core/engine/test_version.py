@@ -6,7 +6,7 @@ from tests.core.engine.fingerprint.test_evidence import Crowd
 from tests.core.engine.mixtures import untaught_verdicts
 from tests.core.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {"6": "a3b41123105c5e37"}
+DIGESTS = {"6": "d1cbaacf4a5f806d"}
 
 
 def test_verdicts_change_only_with_the_engine_version():

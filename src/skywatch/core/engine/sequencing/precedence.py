@@ -285,8 +285,9 @@ def _by_one_receiver(
 ) -> int:
     """The order that the receivers which heard both messages agree on, if there are any.
 
-    A counter that runs against its own stream may have jumped back, so it takes two of those. With
-    no counter a stream counts only in a backlog, since some feeds delay each copy separately.
+    A counter that runs against its own stream may have jumped back, so it takes two of those, and
+    only by as little as some feeds delay each copy separately. For that reason too, a stream with
+    no counter counts only in a backlog.
     """
     before = after = 0
     undated = spread_s >= UNKNOWN_AGE_S
@@ -300,7 +301,8 @@ def _by_one_receiver(
                 )
                 in_order = one_stream and not (counted_s < 0.0 if sooner else counted_s > 0.0)
                 if abs(counted_s - apart_s) < SETTLE_S + spread_s and not stepped:
-                    weight = 2 if in_order else 1
+                    near = not one_stream or abs(_later_s(own, other)) < _LATENCY_S
+                    weight = 2 if in_order else int(near)
                     before += weight * (counted_s > 0.0)
                     after += weight * (counted_s < 0.0)
                 elif stepped or (in_order and _keep_their_order(own, other, undated)):

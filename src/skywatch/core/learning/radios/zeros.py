@@ -213,7 +213,7 @@ def _may_be_prompt(counters: Array, zeros: Array, group: Array, now: float) -> b
     for row in group:
         zero, suspected = zeros[row], now < zeros[row].slow_at + _KEPT_S
         late_s = 0.0 if zero.former else counters[row].late.second_s
-        suspected |= max(counters[row].last.lag_s, late_s) > LIVE_S
+        suspected |= counters[row].last.lag_s > _QUEUE_S or late_s > LIVE_S
         if zero.zero or (zero.former and not suspected):
             sound += 1
         else:

@@ -39,6 +39,7 @@ from skywatch.core.engine.sequencing.records import (
     Footing,
     Message,
     Role,
+    is_adrift,
     is_led_by_slow_feeds,
 )
 from skywatch.core.intake.clock import clock_seconds
@@ -166,9 +167,14 @@ def prove(register: Register, aircraft: Aircraft, message: Message, now: float) 
 
 @inner
 def _note_time(register: Register, message: Message) -> None:
-    """If it is the last sending, and a prompt copy has proved its time, that replaces its bound."""
+    """If it is the last sending, and a prompt copy proves a new time, that replaces its bound."""
     proven = message.prompt_counters and message.earliest == message.since
-    if proven and message.sending == registers.get(register, SENDINGS):
+    latest = registers.time_of(register, LATEST) if registers.get(register, LATEST) else -np.inf
+    if (
+        proven
+        and message.since > latest + APART_S
+        and message.sending == registers.get(register, SENDINGS)
+    ):
         registers.time_last(register, message.since, proofs.until(message))
 
 
@@ -218,7 +224,7 @@ def hovers(
     time = max(time, until - SETTLE_S - LONGEST_BATCH_S)
     stayed = aircraft.last_time > time + _HOVERED_S and aircraft.last_generation
     guessed = _is_behind(reception, feeds) or is_led_by_slow_feeds(aircraft, aircraft.last_time)
-    if guessed or not stayed:
+    if guessed or not stayed or is_adrift(aircraft, aircraft.last_time):
         return False
     lat, lon = cpr.decode_near(
         int(np.int64(reception.body)), aircraft.route.lat, aircraft.route.lon
@@ -228,9 +234,10 @@ def hovers(
 
 @inner
 def heard_at(arrival: Arrival, feeds: Rows[Feed]) -> float:
-    """Its time for the rule of 2 s. A guess at a long delay counts for nothing."""
-    guessed = not arrival.reception.clock and _is_behind(arrival.reception, feeds)
-    return float(arrival.reception.server_time) if guessed else arrival.sent
+    """Its time for the rule of 2 s, at the latest. A guess at a long delay counts for nothing."""
+    reception, sent, spread_s = arrival
+    doubt_s = np.inf if _is_behind(reception, feeds) else 2.0 * spread_s
+    return sent if reception.clock else float(min(sent + doubt_s, reception.server_time))
 
 
 @inner
