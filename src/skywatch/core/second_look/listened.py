@@ -7,7 +7,7 @@ from typing import Final
 
 import numpy as np
 
-from skywatch.base.jit import Array, kernel
+from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.intake.records import UPTIME
 
@@ -32,8 +32,14 @@ class Listened:
         """An UPTIME for each unbroken span."""
         pieces = join(self._parts, UPTIME)
         pieces["since"] = np.maximum(pieces["since"], self._since)
-        pieces = pieces.take(np.lexsort((pieces["since"], pieces["receiver"])))
-        return join([pieces[: _join_overlapping(pieces)]])
+        # On one line of time, on which each receiver has a stretch of its own.
+        starts = pieces["receiver"] * (self._until - self._since + 1.0) - self._since
+        order = np.argsort(since := starts + pieces["since"])
+        reached = np.maximum.accumulate((starts + pieces["through"])[order])
+        firsts = np.flatnonzero(since[order] > np.append(-np.inf, reached)[:-1])
+        spans = pieces.take(order[firsts])
+        spans["through"] = np.maximum.reduceat(pieces["through"][order], firsts)
+        return spans
 
 
 def told_between(spans: Array, after: float, now: float) -> Array:
@@ -41,15 +47,3 @@ def told_between(spans: Array, after: float, now: float) -> Array:
     told = spans.compress((spans["through"] > after) & (spans["since"] < now))
     told["through"] = np.minimum(told["through"], now)
     return told
-
-
-@kernel
-def _join_overlapping(pieces: Array) -> int:
-    count = 0
-    for piece in pieces:
-        last = pieces[max(count - 1, 0)]
-        if count and piece.receiver == last.receiver and piece.since <= last.through:
-            last.through = max(last.through, piece.through)
-        else:
-            pieces[count], count = piece, count + 1
-    return count
