@@ -1,7 +1,8 @@
 import numpy as np
+import pytest
 
 from skywatch.core.engine.engine import Engine
-from skywatch.core.intake.records import TICK_S, empty_batch
+from skywatch.core.intake.records import BACKLOG, TICK_S, empty_batch
 from skywatch.live.ingest import stance
 from skywatch.live.ingest.recording.spares import LONG_WAIT_S
 from tests.core.engine.stage import T0, Stage, cruise
@@ -15,6 +16,20 @@ def test_lost_comes_at_once_after_a_verdict_on_an_aircraft_that_has_long_been_un
     outcomes = [engine.tick(batch, stage.model, now, now)[0] for now, batch in prompt + later]
     assert max(each.issued for each in outcomes if len(each.verdicts)) == T0 + 30
     assert max(each.issued for each in outcomes if len(each.lost)) == T0 + 30
+
+
+@pytest.mark.xfail(reason="lost-waits-for-thawed-copies", strict=True, raises=AssertionError)
+def test_and_at_once_after_those_copies_though_a_paused_nodes_later_ones_came_first():
+    stage, engine = Stage().fly(0, 12), Engine()
+    *prompt, (_, stalled) = [each for each in stage.batches() if len(each[1].receptions)]
+    thawed = stalled.receptions.copy()
+    thawed["lag_s"] += T0 + 30 - thawed["server_time"]
+    thawed["server_time"], thawed["connection"] = T0 + 30, 1
+    thawed["id"], thawed["flags"] = thawed["id"] + 10_000, thawed["flags"] | BACKLOG
+    came = {300: stalled._replace(receptions=thawed), 340: stalled}
+    later = [(T0 + n / 10, came.get(n, empty_batch())) for n in range(120, 450)]
+    outcomes = [engine.tick(batch, stage.model, now, now)[0] for now, batch in prompt + later]
+    assert max(each.issued for each in outcomes if len(each.lost)) <= T0 + 34
 
 
 def test_a_copy_that_came_in_time_prevents_lost_though_it_waited_for_a_receipt():
