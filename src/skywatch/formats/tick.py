@@ -128,14 +128,7 @@ class _Decisions(msgspec.Struct, frozen=True, array_like=True):
 
 
 def encode_tick(tick: SavedTick) -> bytes:
-    outcome, routes = tick.outcome, tick.routes
-    if edition.in_force < 3:
-        plain = _squeezed(_PLAIN_DECISIONS_FORMAT, (in_edition_2(outcome), routes))
-        return pack(FORMAT, (tick.progress, plain))
-    verdicts, ids = outcome.verdicts, outcome.receptions
-    bulk = _squeezed(_DECISIONS_FORMAT, _Decisions(to_planes(verdicts), NarrowIds.of(ids), routes))
-    rest = _squeezed(_REST_FORMAT, replace(outcome, verdicts=verdicts[:0], receptions=ids[:0]))
-    return pack(FORMAT, _Stored(tick.progress, bulk, rest))
+    return pack(FORMAT, (tick.progress, *_frames(tick.outcome, tick.routes)))
 
 
 def decode_tick(payload: bytes) -> SavedTick:
@@ -160,6 +153,17 @@ def decode_without_verdicts(payload: bytes) -> Outcome:
 def decode_progress(payload: bytes) -> Progress:
     """Much quicker than `decode_tick`."""
     return _stored(payload).progress
+
+
+def _frames(outcome: Outcome, routes: Routes) -> list[memoryview]:
+    """The fields of `_Stored` after the first."""
+    if edition.in_force < 3:
+        return [_squeezed(_PLAIN_DECISIONS_FORMAT, (in_edition_2(outcome), routes))]
+    verdicts, ids = outcome.verdicts, outcome.receptions
+    return [
+        _squeezed(_DECISIONS_FORMAT, _Decisions(to_planes(verdicts), NarrowIds.of(ids), routes)),
+        _squeezed(_REST_FORMAT, replace(outcome, verdicts=verdicts[:0], receptions=ids[:0])),
+    ]
 
 
 def _squeezed(form: str, value: object) -> memoryview:
