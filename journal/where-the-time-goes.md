@@ -99,3 +99,26 @@ A floor is an estimate: the role's compiled kernels timed alone, plus the input 
 I first blamed the 4 MB window, and then the placing. Each was real, but the run was only on time once the storing machines had quiet hosts. We did not try quiet hosts with 4 MB.
 
 Linux's count of a thread's waits for a disk, `task_delayacct`, gave hundreds of seconds a second, so the meter uses each machine's `iowait`.
+
+## After the first changes, at 070f97ff
+
+Scorers now size their requests for slices by need, training samples stay off the routes, and far fewer second copies are recorded. They came together, so this run cannot share out the gain.
+It had seed 60004, another 24 machines, chosen from 33, and the whole cut of 600 s with 600 s after it. The storing machines kept their older archive files on a second volume of 8 GB.
+
+| | steady | cut | repair |
+| --- | --- | --- | --- |
+| cores | 33.7 | 39.5 | 47.7 |
+| GiB, on average | 58 | 78 | 87 |
+| typical verdict; the slowest 1%, s | 1.04; 2.5 | 1.46; 11.3 | 1.38; 16.0 |
+| periods of 10 s with a p99 over 5 s; the worst | none of 10; 2.7 s | 12 of 60; 14.5 s | 17 of 60; 28.7 s |
+| busiest link, Gbit/s | 1.1 | 1.7 | 4.9 |
+
+**It now outlives the cut, and catches up.** Replicas took 140 s and the archive 160. Half of the shards were on time after 40 s, 90% after 110, and the last after 260.
+No verdict was missing or out of order, and no honest aircraft was alerted in 11,000 flight-hours. But 57,171 messages [got a second verdict](bugs/long-cut-judges-twice.md).
+
+The tail had become the trouble:
+
+- In the cut, one shard stayed 10 to 13 s late for 90 s on a quiet host, after a takeover. Its time went in `queue`.
+- Two returned ingest nodes still had backlogs after 600 s, one of them 123 million receptions, so `status` never passed. Another had finished in 300 s.
+- A surviving ingest node on a slow processor filled its core, fell behind and refused feeders. Matching receipts was then 30% of its time.
+- The returned gateways were full, and their streams were still being caught up, seven minutes after the repair.
