@@ -63,7 +63,7 @@ def check_no_worker_outlives_sigterm(cluster, out):
     arguments = ["bench", *SMALL, "--set=duration_s=3600", "--dir", cluster, "--out", out]
     with subprocess.Popen([sys.executable, "-m", "skywatch", *arguments]) as bench:
         try:
-            wait_until(lambda: len(list(out.glob("*.part"))) == 5)
+            wait_until(lambda: len(list(out.glob("*.part"))) == 4)
             workers = psutil.Process(bench.pid).children(recursive=True)
         finally:
             bench.terminate()
