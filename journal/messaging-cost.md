@@ -32,6 +32,15 @@ nats-py passes each message through a stream, a parser task, a queue and a subsc
 We had hoped for half. An earlier run of nats-py alone gave 719, 348 and 8.7, so only figures taken side by side compare. What is left is flat: tasks, timers and the checksum.
 A quarter of its calls ranked the servers, which grows with their number. A link now works out its patience only when its distance changes.
 
+## Bulk and the routes
+
+A published message crosses a route whenever its subscriber uses another server. All of an account's messages share one route between two servers, so probes, heartbeats and forwarded writes queued behind
+training samples, which were 25 bytes a reception in [the whole world](where-the-time-goes.md). A subject that ends in `.bulk` now has a name for each server. The sender uses its own server's, and a subscriber
+listens on every server, so the samples queue only on the teacher's own connections. In the next whole run, only Raft's route had a queue. Smaller samples and other changes went in with it, so its own gain is not known.
+
+Not built: sockets between the nodes themselves, for slices, excerpts and the archive's copies. Those already cross no route, but one server relays each. By their share of its bytes, that is about a third of storage's cores.
+It would need a new port on every node, and so a change to every firewall.
+
 ## Checkpoints
 
 A checkpoint was masked, packed and joined as a whole, and then compressed row by row. Now its large tables go in pieces of 2 MB, as byte planes, and its memos are not sorted.

@@ -45,3 +45,21 @@ These seeds, from 2000 on, were not used to choose.
 So the aim is met by flight, and missed by four points by warning: a flight that lingers is warned again every five minutes. The short worlds have fainter sources, beams and spoofers, and there it is missed by far.
 
 `benchmarks/event_storm.py` times a fit and a forecast apart from the dispatcher's turns. With 1,000 victims among 180,000 aircraft a fit took 0.4 to 0.9 s under a profiler. `test_a_fit_that_never_ends_holds_up_no_alert` shows that no alert waits for one.
+
+## Waiting until it matters
+
+A warning went out as soon as its chance reached the threshold, so most had barely that chance, and many lapsed just before their aircraft was struck.
+Waiting costs nothing while little of the chance lies in the next minute or two. So a warning now also needs a fifth of its chance within two minutes.
+
+We recorded every forecast in 8 `lasting` and 8 `lasting-coast` worlds, seeds 0 to 7, with 466 losses, and tried rules on that record. Each cell has the losses warned a minute ahead, the warnings that came true, and the median lead in seconds.
+
+| least chance | no wait | a tenth in two minutes | **a fifth** | three tenths |
+| --- | --- | --- | --- | --- |
+| 0.3 | 86.5; 42.3; 237 | 86.1; 46.0; 198 | 85.2; 47.2; 185 | 83.0; 47.8; 173 |
+| **0.35** | 81.5; 45.4; 236 | 81.3; 49.3; 198 | **80.5; 50.5; 185** | 78.8; 50.9; 172 |
+| 0.4 | 77.5; 49.1; 230 | 76.8; 52.5; 197 | 76.0; 53.7; 185 | 74.2; 54.1; 173 |
+
+One threshold on the chance within three minutes did about as well, with 82.4; 47.4 and 77.7; 52.8. A threshold of their own for degraded aircraft gained under a point.
+
+On fresh seeds, 3000 to 3010 of both kinds, warnings that came true rose from 931 of 1,995 (46.7%) to 924 of 1,779 (51.9%). Losses warned fell from 467 to 462 of 591, which is 78.2%.
+So the aim of 80 and 50 lies on the curve, and these seeds miss the first by two points. The price is about 50 s of lead.

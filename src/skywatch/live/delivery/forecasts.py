@@ -21,6 +21,7 @@ LEAST_CHANCE: Final = 0.35
 """A lower one warns of more losses, and is wrong more often. journal/warnings.md has figures."""
 
 _AHEAD_S = np.linspace(0, AHEAD_S, 6)
+_SOON, _SOON_SHARE = 2, 0.2  # with less of its chance in two minutes, a warning can wait
 _BEHIND_S = 300.0, 150.0  # it is taken to have flown straight for so long
 _FADING = 0.6  # lets an aircraft be struck at a level that it has borne before
 _DEGRADED = 3.0  # times as likely, since its receiver is known to be near the end of its strength
@@ -71,7 +72,8 @@ def chances(fit: Fit, courses: Courses) -> Array:
 def forecast(name: str, fit: Fit, courses: Courses) -> list[AircraftWarning]:
     """Each is expected where half of its chance has passed."""
     by_then, warnings = chances(fit, courses), []
-    for row in np.flatnonzero(by_then[:, -1] >= LEAST_CHANCE).tolist():
+    is_soon = by_then[:, _SOON] >= _SOON_SHARE * by_then[:, -1]
+    for row in np.flatnonzero(is_soon & (by_then[:, -1] >= LEAST_CHANCE)).tolist():
         at, chance = courses.places[row], float(by_then[row, -1])
         in_s = float(np.interp(chance / 2, by_then[row], _AHEAD_S))
         places = (*place_of(at[:3]), *place_of(at[:3] + in_s * courses.per_s[row, :3]))
