@@ -322,7 +322,9 @@ COSTS = {
         where counted and time not between sent - 1 and sent + least_s + 1""",
     "late": "from verdicts where seq is null",
 }
-"""What the interface allows, and less is better."""
+"""Less is better, and test_mixed_faults.py caps each. The interface allows all but the first, which
+is journal/bugs/wobbling-repeats-unjudged.md. See `heard_again` in test_recurrence.py.
+"""
 GAINS = {
     "messages": "from sent",
     "counted": "from dated where counted",

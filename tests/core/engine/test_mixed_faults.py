@@ -11,14 +11,21 @@ import pytest
 from tests.core.engine.mixtures import COSTS, SKY, WRONG, Mixture, calm, count, draw, run
 from tests.core.engine.worlds import World, replaying
 
-WORLDS_A_TEST = 5
+WORLDS_A_TEST = 25
+CEILINGS = {
+    1: (31, 160, 1300, 30, 11000, 35000),
+    26: (21, 79, 1300, 12, 4900, 24000),
+    51: (13, 160, 970, 30, 5200, 21000),
+    76: (17, 64, 740, 21, 9800, 20000),
+}
+"""By first seed, for each of `COSTS`: about a tenth over what was measured. They may only fall."""
 
 
-@pytest.mark.parametrize("first", range(1, 101, WORLDS_A_TEST))
-def test_mixed_faults_break_no_promise(first):
+@pytest.mark.parametrize("first", CEILINGS)
+def test_mixed_faults_break_no_promise_and_cost_no_more_than_they_did(first):
     seeds = range(first, first + WORLDS_A_TEST)
-    found = sum((Counter(count(draw(seed), WRONG)) for seed in seeds), Counter())
-    assert not found
+    found = sum((Counter(count(draw(seed), WRONG | COSTS)) for seed in seeds), Counter())
+    assert not found - Counter(dict(zip(COSTS, CEILINGS[first], strict=True)))
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
