@@ -51,6 +51,8 @@ SCENES = {
     "a delay that has just ended": draw(70812),
     "counters that step back alike against their streams": draw(70971),
     "a first level from short queues": draw(70667),
+    "a step back that makes the next beat seem an echo": draw(80452),
+    "a slow flight on a slower path": draw(80329),
 }
 
 

@@ -18,6 +18,7 @@ SAME_S: Final = 0.2
 
 _PARITY_BIT = 34
 _LATER_SWEEP_S, _NEXT_SWEEP_S = 0.15, 0.3
+_ECHO_S = 0.02  # more, in a later sweep, is the next beat after a step back
 _LONGEST_BURST_S = 30.0  # a counter that gains more than this on the server's clock has jumped
 _GPS_RATE = 90.0  # of a Radarcape's stamps, until they are known not to be a 12 MHz count
 _ECHOING, _ECHO_MEMORY = 0.15, 256.0
@@ -65,7 +66,8 @@ def count(
             turn += last.turn * (counted and step_s >= SAME_S)
         elif counted:
             # After the other parity, a near counter has stepped back, and an equal one was resent.
-            echo = abs(step_s) < SAME_S and (other.place < last.place or step_s == 0.0)
+            echo = abs(step_s) < (SAME_S if waited_s < _NEXT_SWEEP_S else _ECHO_S)
+            echo &= other.place < last.place or step_s == 0.0
             turn = last.turn + (not echo)
         elif waited_s >= _LATER_SWEEP_S:
             echo = near and waited_s < _NEXT_SWEEP_S

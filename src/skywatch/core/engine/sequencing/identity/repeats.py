@@ -51,7 +51,7 @@ SURPLUS: Final = -2
 OVERDUE_S: Final = 1.7
 """With the error of a time, this is under the 2 s that are promised."""
 
-_RECURS_S, _HOVERED_S, _WOBBLE_DEG = 10.0, 1.2, 5e-4
+_RECURS_S, _HOVERED_S, _WOBBLE_DEG, _STOPPED_DEG = 10.0, 1.2, 5e-4, 1e-4
 _FROZEN: Final = TURN * (MOST_TURNS - 1)  # the flags of a last turn
 
 
@@ -229,7 +229,8 @@ def hovers(
     lat, lon = cpr.decode_near(
         int(np.int64(reception.body)), aircraft.route.lat, aircraft.route.lon
     )
-    return max(abs(lat - aircraft.route.lat), abs(lon - aircraft.route.lon)) < _WOBBLE_DEG
+    most_deg = _WOBBLE_DEG if aircraft.hovering else _STOPPED_DEG  # a track is slow to see a stop
+    return max(abs(lat - aircraft.route.lat), abs(lon - aircraft.route.lon)) < most_deg
 
 
 @inner
