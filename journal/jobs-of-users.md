@@ -50,7 +50,7 @@ A map of all flights would draw a disc round each lone receiver. Showing only we
 Compiling everything for `x86-64-v3` at all times would make every cache portable, but would change what a machine with a newer processor runs from a clone. So the wheel's code is a read-only second place to look. It is used only if
 the source's digest, Numba's version and Python's all match, and the processor has those features.
 
-The wheel is 7.7 MB. Installed with no bytecode, on two cores of a busy host, a first `up` of the demo passed `status` after 44 s, in one run. Of that, 21 s went on bytecode and on loading each role once to see that it was compiled. So the aim of 20 s is not shown.
+The wheel is 7.7 MB. Installed with no bytecode, on two cores of a busy host, a first `up` of the demo passed `status` after 44 s, in one run. Of that, 21 s went on bytecode and on loading each role once to see that it was compiled. A wheel that is as it was built now skips both, and has the archive's code too. The same start then took 14 s, in one run, and compiled nothing.
 That run also found [functions that no warm-up called](bugs/compiled-at-first-use.md).
 
 ## A volunteer's map

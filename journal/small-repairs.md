@@ -72,6 +72,29 @@ On fewer, a server counts as three nodes when teachers are placed. A running clu
 
 The supervisor's looks at its server's folder were a quarter of all supervisors' time, mostly for the sizes of the lanes' files. Those matter only once the server has died, and are no longer read before.
 
+## What it did not gain
+
+These changes are for distance and for many machines. With neither, the cost is what it was. One run each, on four cores of a busy host, with every other role's changes too:
+
+| cores | storage | archivers | supervisor |
+| --- | --- | --- | --- |
+| `bench world --scale 0.04 --machines 6`, 5beaca6d | 0.43 | 0.12 | 0.08 |
+| after | 0.45 | 0.10 | 0.06 |
+
+At `growth`, three runs gave storage 1.0 to 1.1 cores, where it had 1.15, and the archivers 0.8, where d751e578 has 0.65. Segments are now listed up to 20 s sooner, so more of their work may fall within a short run. That is a guess.
+
+On the second run's 22 million receptions and 409,000 verdicts, with its cluster up, once each:
+
+| command | seconds | of processor | GB |
+| --- | --- | --- | --- |
+| `export alerts` | 1.6 | 1.4 | 0.2 |
+| `export verdicts` | 5.1 | 8.1 | 2.1 |
+| `export receptions` | 16.6 | 32 | 2.6 |
+| `replay` of one verdict; of 1,000 | 3.6; 12.5 | 3.1; 16 | 0.3; 2.2 |
+| `backup` of 276 MB; again | 3.5; 2.4 | 2.6; 2.0 | 0.3 |
+
+None was changed. A small one is mostly its start. `export receptions` takes 1,500 ns a row, which is five times what writing the archive does, and is the furthest from its floor.
+
 ## The floor, and what stands in the way
 
 Storage took 4.8 cores in the whole, with most second copies still recorded. `perf` gave 45% to the server, of which 7 points are copying and 10 encryption, 27% to the file system and 17% to the network.
