@@ -39,6 +39,7 @@ except ImportError as error:
     sys.exit(f"{sys.executable} does not have an old release of Skywatch: {error}")
 
 FORMAT = "replay/1"
+LATER_INPUTS = "review", "held_from"  # of a tick, from engines 4 and 6
 
 
 def send(*message):
@@ -90,8 +91,8 @@ class Run:
         kept = batch.receptions.compress(self._keep(batch.receptions["head"] & 0xFFFFFF))
         times = progress.conditions if ENGINE_VERSION == "1" else (progress.now, progress.issued)
         model = await tape.model(progress.calibration)
-        review = [progress.review] if hasattr(progress, "review") else []  # from engine 4
-        outcome, _ = self._engine.tick(batch._replace(receptions=kept), model, *times, *review)
+        more = [getattr(progress, name) for name in LATER_INPUTS if hasattr(progress, name)]
+        outcome, _ = self._engine.tick(batch._replace(receptions=kept), model, *times, *more)
         return pack(FORMAT, outcome)
 
 
