@@ -12,4 +12,4 @@ We did not trace why so many are kept now, and we did not keep their receptions.
 
 Not tried: giving no verdict to a copy that is too old to be recognised, if another node recorded its receiver at that time; or remembering messages for as long as any log is held back.
 
-No test fails for it. tests/core/engine/test_order.py shows the late verdict that such a copy gets.
+Test, expected to fail: `test_copies_that_waited_out_a_cut_of_ten_minutes_get_no_verdict_of_their_own`, in tests/core/engine/test_open_bugs.py.

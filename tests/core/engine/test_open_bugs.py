@@ -4,6 +4,8 @@ import pytest
 
 from benchmarks import unkind
 from tests.core.engine.mixtures import WRONG, count, draw
+from tests.core.engine.stage import Stage, late
+from tests.core.engine.test_late import hold
 from tests.core.engine.test_recurrence import heard_again, looping
 from tests.core.engine.test_sick_clocks import assert_inside
 from tests.core.engine.test_time_basis import queued, told
@@ -22,6 +24,12 @@ def test_with_no_counters_a_first_lap_that_only_a_new_hearer_brings_gets_a_verdi
 @is_open("mixed-faults-remain")
 def test_a_slow_counter_with_no_zero_adds_no_verdict_on_a_frozen_aircraft():
     assert not any(count(draw(80153), WRONG).values())
+
+
+@is_open("long-cut-judges-twice")
+def test_copies_that_waited_out_a_cut_of_ten_minutes_get_no_verdict_of_their_own():
+    stage = Stage().fly(0, 700, by=range(3, 8))
+    assert not late(hold(stage, 0, 30, 690).run())
 
 
 @is_open("radios-pause-alike")
