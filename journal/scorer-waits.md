@@ -56,6 +56,15 @@ In that repair each scorer also grew by about 1 GB. The likely cause is up to 20
 
 ## What is left
 
+On the recorded shard, with every change so far, all that we timed fell from 755 to 603, of which 10 is the model's smaller size. Clusters show less than that fifth:
+
+| scorers' cores | at 5beaca6d | after |
+| --- | --- | --- |
+| `growth`, on one idle machine, not in turn | 4.2 | 3.9 to 4.3, in three runs at 00f5d040 |
+| `growth --scale 0.17`, in turn on four busy cores | 1.02, 0.84 | 0.84, 0.81 |
+
+The first row's machines differed, and the second's old runs timed only a sixth as many verdicts, which we did not trace. So **no gain at `growth` is shown in a cluster.**
+
 In the whole `world` at 070f97ff, scorers took 7.6 cores, from 10.2. Other roles' changes had a share in that. Compiled code was 35% of it, the interpreter 24%, libc 11% and the kernel 11%.
 
 **The engine** takes about 400, twice. Its memory traffic is worth about 100, by an estimate of 11 ns for each line that is fetched ahead and 3 for each that streams. But the profile is now flat: no function of a visit has 5% of the engine.

@@ -1,6 +1,6 @@
 # A busy shard that is late can stay late for one slow log
 
-**Cured in the pacer's tests.** It has not been run on a real cluster since.
+**Cured in the pacer's tests.** No cluster with a slow log has been run since. An outage of 30 s at `peak --scale 0.6` still passed over no log.
 
 In a cut of `world`, a scorer took over from a starved one, and stayed 10 to 13 s late for 90 s on a quiet machine. Its ticks took 0.4 s for each second of input, and its slices waited 7 to 9 s in its queue.
 
