@@ -23,6 +23,30 @@ A backlog's message needs a proof at any time, since its arrival says nothing. S
 | spare | 60314 | A slow feed's first frame on a new connection fell under the rule of 2 s. | That rule is not for a receiver that has a zero. |
 | against a counter | 50313 | A later lap's copy vouched for a queued message's order. | A queued message whose time is before the last is late. |
 
+## What it gave
+
+Seeds 60001 to 60200, with 1.85 million messages, whose breaches shaped the rules. Other changes between the two commits count too.
+
+| | order | excused orders | wrong `after_seq` | false alerts | spare | late | `after_seq` told | `sent` | aircraft alerted |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5beaca6d | 2 | 5 | 1 | 2 | 0 | 259,827 | 64,792 | 1,306,712 | 1,408 |
+| fc72f0ed | 0 | 0 | 0 | 0 | 1 | 258,067 | 72,943 | 1,303,497 | 1,399 |
+
+The engine's best of nine runs on `mixed` took 884 ns a reception before fc72f0ed and 825 with it, and 1,066 and 1,006 with no counters. Runs differed by far more, so that is level.
+At 5bbdf59f, `detection.py` on seeds 5100 to 5102 alerted 95% of `mixed` in 5 s and 43% of `no-clocks-untrained`, where d751e578 had 94% and 42%.
+
+Each sweep below was fresh, and what it found was then cured, but for [two worlds](bugs/mixed-faults-remain.md#since-held-logs). The checker excuses no order now. Before, 9 of 600 worlds had a breach.
+
+| engine | seeds | worlds with a breach | cause, and then the rule |
+| --- | --- | --- | --- |
+| fc72f0ed | 70001 to 70300 | 6 of 300 | Four early times passed for a hover. A place too far ahead to have been flown proved an order. One late message was placed before an earlier one. |
+| d878b991 | 70301 to 71000 | 4 of 700 | A counted sending took the first one's time, which is now no proof. A delay had just ended, so the rule of 2 s allows for its spread. Counters that stepped alike outvoted their streams, which they now do only by 1.5 s. A queue of 2 s gave a first level, and now 1 s is too long. |
+| 5bbdf59f | 80001 to 80600 | 6 of 600 | After a step back, the next beat twice passed for an echo. Three slow flights passed for hovers. One is open. |
+| 12d88aa6 | 90001 to 90600 | 3 of 600 | Two are errors in the worlds' truth. One is open. |
+
+So the aim of 600 worlds with no breach is missed. So is that of 3,447 lines for [dating and identity](what-each-estimator-earns.md#the-count), which have 3,634.
+The rules that went were mostly in `precedence.py`, which that count leaves out. With order no longer resting on them, `paths` and the trials of `delays` are the next to try without. They may now save only late verdicts.
+
 ## More `after_seq`s
 
 A test had been loosened to leave out lone copies of aircraft that repeat themselves. As first written, it asks that 80% of a frozen node's late verdicts be told. We had 75.5%.
@@ -41,4 +65,5 @@ Without that last condition, seeds 32053 and 20089 had a wrong `after_seq`. A st
 - **Letting a lone counter in a queue bound its message's arrival.** It had stepped on, in seed 60134.
 - **Keeping the exception for a crowd.** Three slow feeds passed for one, in seed 60415.
 - **A stream's order only where no counter disagrees.** Three worlds then went against a counter.
+- **Forgetting the program that replays under an earlier release.** It ran that engine without `held_from`, and one verdict from a rolling upgrade differed.
 - **A late verdict for old bytes whenever the track is coming round to their place.** See [wobbling repeats](bugs/wobbling-repeats-unjudged.md).

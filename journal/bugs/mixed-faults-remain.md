@@ -1,6 +1,6 @@
 # Worlds of mixed faults still break a promise now and then
 
-**Open.** The last 600 fresh worlds had 23 wrong orders, 3 wrong `after_seq` and one spare late verdict, in 5.6 million messages. It was first found with far more, by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
+**Open.** One of the last 600 fresh worlds had 12 copies with no verdict for 2 s, in 5.6 million messages: see [the last section](#since-held-logs). It was first found with far more, by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
 
 | breach | of 5.6 million messages | seeds to start from |
 | --- | --- | --- |
@@ -21,7 +21,7 @@ An independent review of the tests ran the pinned worlds that the hundred seeds 
 
 **Cure.** [One-sided proofs](../one-sided-proofs.md) has each of those kinds, and the figures on fresh seeds. The ceilings are gone, and the pinned worlds are back.
 
-**What is left.** In seed 50313, a queued lap took its `seq` two places after one that its counter shows to be later. It seems to have got its verdict late, and only the last numbered message's copies are kept to compare it with.
+**What that left.** In seed 50313, a queued lap took its `seq` two places after one that its counter shows to be later. It seems to have got its verdict late, and only the last numbered message's copies are kept to compare it with.
 In seed 50394, a copy with no counter and a guessed time followed a later message. Its first copy was stalled, and the only counter that had come had stepped. Neither was traced further.
 
 Seeds 60001 to 60600 were run on 120802e1. We read their copies, and changed nothing.
@@ -36,6 +36,14 @@ Seeds 60001 to 60600 were run on 120802e1. We read their copies, and changed not
 
 The same runs had false `sent` in seeds 50184, 50266, 60260 and 60413, of which 60260 had 1,301, and false alerts in 50407 and 60036. Those were not traced.
 
-Tests: tests/core/engine/test_mixed_faults.py, and test_mixed_remains.py, where five of those seeds are expected to fail.
+## Since held logs
 
-Seeds 60260 (185 false `sent`), 60413 (12) and 60036 (two false alerts) are expected failures in tests/core/engine/test_open_bugs.py.
+[Held logs](../held-logs.md) cured all the seeds above, which are now plain tests in tests/core/engine/test_mixed_remains.py. That entry has each fresh sweep. These are left.
+
+| seed | breach | what the copies show |
+| --- | --- | --- |
+| 80153 | spare late verdicts on two frames | A frozen aircraft's bytes got late verdicts by arrival, for 26 s after they were last sent. We take it for the rule of 2 s, on a slow counter with no zero, and did not trace it. Without that rule, a frozen spoof could go silent. |
+| 90047 | 12 copies with no verdict for 2 s | A loop, with no counters. In the three that we read, a feed had just caught up. Its delay's spread was 8 s, which passes for an undated backlog, or its old delay of 2.3 s still stood. |
+| 90107, 90244 | one second `seq` each | The world is wrong, and the engine right. Equal bytes were sent just before and after the loop began, and `repeating` changed the frames of both, but only the second's truth. |
+
+The first two are expected failures in tests/core/engine/test_open_bugs.py.

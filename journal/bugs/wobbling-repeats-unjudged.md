@@ -35,7 +35,7 @@ that aircraft's bytes, until 10 s later. The test checks from the world's truth 
 We filed this as a limit, and an independent review refused that. A late verdict for each such copy is lawful in both worlds. It is only dear, since it would judge nearly every message twice wherever a feed with no counter is seconds behind.
 The expected failure is in tests/core/engine/test_open_bugs.py.
 
-**Cured for a hover.** A timely copy with no counter now gets a late verdict if the claims are still within 55 m of its place 1.2 s later, and its bytes have had none for 2 s. That is safe in both worlds.
+**Cured for a hover.** A timely copy with no counter now gets a late verdict if the claims are still at its place 1.2 s later, to 55 m in a hover and otherwise to 11 m, and its bytes have had none for 2 s. That is safe in both worlds.
 Any hovering aircraft's old bytes, wherever they were from, gave 12 spare verdicts in 200 worlds of mixed faults.
 
 **Open** for a loop's first lap, if only new hearers bring it. That is 687 copies in those worlds. We tried a late verdict whenever the track was coming round to the bytes' place.

@@ -47,6 +47,8 @@ The errors add up along a chain, and where two long chains meet there is a seam.
 
 Two other samplings gave the same. In a fourth, 17 messages stayed 0.12 s apart under each of the last three, where 124 had been over 0.1 s.
 
+A whole `world` at 070f97ff then judged none of 477,000 timed messages twice at its start. Its only doubles were [ten minutes late](long-cut-judges-twice.md). That is one run, and the fault had shown in only some.
+
 **Wrong guess.** We first blamed the regions, since their zeros differed by 0.15 s at one border. But all six aircraft were heard inside one region, and the regions' levels agreed to 0.03 s. Regions do find their levels apart, so a border could still have a seam.
 
 **Test.** `test_small_groups_whose_levels_nearly_agree_leave_no_seam_once_they_are_one` in tests/core/learning/radios/test_zeros.py had a seam of 0.38 s. `python -m benchmarks.judged_twice` traces a kept run.

@@ -22,8 +22,9 @@ def test_with_no_counters_a_first_lap_that_only_a_new_hearer_brings_gets_a_verdi
 
 
 @is_open("mixed-faults-remain")
-def test_a_slow_counter_with_no_zero_adds_no_verdict_on_a_frozen_aircraft():
-    assert not any(count(draw(80153), WRONG).values())
+@pytest.mark.parametrize("seed", [80153, 90047])
+def test_slow_feeds_give_repeated_bytes_no_verdict_too_many_or_too_few(seed):
+    assert not any(count(draw(seed), WRONG).values())
 
 
 @is_open("long-cut-judges-twice")
