@@ -148,7 +148,7 @@ class Crowd:
             recorder.spares.is_well = recorder.ticks_behind < 3 and not recorder.has_backlog
             recorder.spares.is_well &= not self.all_have_lagged
             through = time // TICK_S * TICK_S
-            recorder.owed_from = courier.owed_from
+            recorder.owed_from = courier.owed_from(is_patient=recorder.is_ancient)
             tick = Tick(through, self.every_s, through - TICK_S)
             batch, lots = recorder.spares.sift(batch, tick, NOBODY)
             recorder.add(batch, through, False, lots)
@@ -470,6 +470,42 @@ def test_a_backlog_keeps_the_copies_that_were_read_before_the_recorded_ones(late
     own["server_time"], recorded["server_time"] = 100, 100 + later_s
 
     assert len(*spares_with_receipt(recorded).sift_backlog([own])) == kept
+
+
+@pytest.mark.parametrize(
+    ("age_s", "later_s", "kept"), [(290, 0.4, 5), (310, 0.4, 0), (590, 20, 5), (610, 20, 0)]
+)
+def test_but_not_if_shards_may_have_forgotten_their_messages(age_s, later_s, kept):
+    own, recorded = run_of_five(), run_of_five()
+    own["server_time"], recorded["server_time"] = START, START + later_s
+    passed_on(spares := spares_with_receipt(recorded), own[:0], START + age_s)
+
+    assert len(*spares.sift_backlog([own])) == kept
+
+
+def test_after_a_cut_of_ten_minutes_no_second_copy_is_recorded_ten_minutes_late(monkeypatch):
+    """The node that returns has the faster path, and takes receipts only slowly at first."""
+    monkeypatch.setattr(f"{__name__}.PER_S", 12)
+
+    async def slowly(bus, *arguments, request=FakeBus.request, **named):
+        await asyncio.sleep(4.5 * (now() < 900))
+        return await request(bus, *arguments, **named)
+
+    async def scenario(world):
+        crowd = Crowd(world, 1000, 0.4)
+        crowd.delays_s = [0.0, 0.05, 0.05]
+        await asyncio.sleep(20)
+        world.isolate("a")
+        await asyncio.sleep(670)
+        monkeypatch.setattr(FakeBus, "request", slowly)
+        world.cuts.clear()
+        await asyncio.sleep(330)
+        entries = world.entries("receptions-0")
+        assert crowd.copies().min() == 1 and not decode_header(entries[-1]).backlog
+        ages_s = (decode_header(e).through - decode_batch(e)[0]["server_time"] for e in entries)
+        assert sum(np.count_nonzero(each > 600) for each in ages_s) == 0
+
+    simulate(scenario, 0)
 
 
 @pytest.mark.parametrize("every_s", [0.2, 0.4, 0.6])

@@ -23,6 +23,7 @@ from skywatch.live.ingest.recording.receipts import (
     KEPT_MINUTES,
     RECEIPT,
     SECOND,
+    SHELVED_MINUTES,
     UNDATED_RECEIPT,
     UNWELL,
     receipts_for,
@@ -35,7 +36,7 @@ _FORMAT: Final = "receipts/1"
 _SPAN_S, _MOST_AT_ONCE = 3.0, 32_000  # of one delivery
 _ANSWER_S: Final = 1.0
 _PATIENCE_S: Final = 5.0  # links are full during a repair, and sending again would add to that
-_OLD_S: Final = 2.0
+_OLD_S: Final = 2 * _PATIENCE_S  # no new delivery takes this long, so these were kept
 _NOBODY: Final = -1
 
 
@@ -47,7 +48,8 @@ class _Delivery(NamedTuple):
 
 class _Debt(NamedTuple):
     paid_until: float  # the latest server time of the old receipts that have come
-    lapses: float  # by the event loop's clock, unless more come
+    paid_at: float  # by the event loop's clock
+    heard_at: float
 
 
 class Courier:
@@ -84,17 +86,22 @@ class Courier:
     def _note_debt(self, sender: int, receipts: Array, *, has_more: bool) -> None:
         latest = float(receipts["time"].max(initial=0.0))
         is_old = len(receipts) > 0 and latest < self._spares.through - _OLD_S
+        now = asyncio.get_running_loop().time()
         if not has_more:
             self._owing.pop(sender, None)
         elif is_old or sender not in self._owing:
-            lapses = asyncio.get_running_loop().time() + _PATIENCE_S
-            self._owing[sender] = _Debt(latest * is_old, lapses)
+            self._owing[sender] = _Debt(latest * is_old, now, now)
+        else:
+            self._owing[sender] = self._owing[sender]._replace(heard_at=now)
 
-    @property
-    def owed_from(self) -> float:
-        """Receipts may be on their way for what this node read after then."""
-        now = asyncio.get_running_loop().time()
-        debts = (each for each in self._owing.values() if now < each.lapses)
+    def owed_from(self, *, is_patient: bool) -> float:
+        """Receipts may be on their way for what this node read after then.
+
+        They must keep coming, or if it `is_patient` their sender need only keep knocking.
+        """
+        since = asyncio.get_running_loop().time() - _PATIENCE_S * (1 + is_patient)
+        owing = self._owing.values()
+        debts = (each for each in owing if (each.heard_at if is_patient else each.paid_at) > since)
         return min((each.paid_until for each in debts), default=math.inf)
 
     async def catch_up(self) -> None:
@@ -139,7 +146,11 @@ class Courier:
 
     async def _deliver_unsent(self, node: int) -> None:
         unsent, now = self._unsent[node], asyncio.get_running_loop().time
-        while unsent and unsent[0][0] > now() - 60 * KEPT_MINUTES:
+        answered = now()
+        while unsent and answered > now() - 60 * KEPT_MINUTES:
+            if unsent[0][0] < now() - 60 * SHELVED_MINUTES:
+                unsent.popleft()
+                continue
             if node in self._silent:
                 knock = self._deliveries.create_task(self._knock(node))
                 await asyncio.wait([knock], timeout=_ANSWER_S)
@@ -147,6 +158,7 @@ class Courier:
                 continue
             parts = _oldest(unsent)
             if await self._hand_over(node, join(parts), len(parts) < len(unsent)):
+                answered = now()
                 for _ in parts:
                     unsent.popleft()
             else:

@@ -49,6 +49,9 @@ EXPOSED_TICKS: Final = 5
 not taken by then, the node is full."""
 REFUSED_TICKS: Final = 150
 """For which a disk that has refused a parcel is not relied on."""
+ANCIENT_S, KNOCKING_TICKS = 300.0, 50
+"""After a stall, a backlog that old waits this long for other nodes to say that they owe receipts.
+A second copy that is recorded ten minutes late gets a verdict of its own."""
 HUNG_TICKS: Final = 25
 """So it is if the log and the disk are both this far behind, though neither has refused."""
 MOST_WAITING: Final = 80_000_000
@@ -135,6 +138,7 @@ class Parcels:
         self._more_to_come = False
         self._is_stuck = False  # its clock is behind its log, so nothing seems to age
         self._ticks = self._next = 0
+        self._stalled = -KNOCKING_TICKS  # the last tick at which the log was hopelessly behind
         self._refused = -REFUSED_TICKS  # the last tick at which the disk did
         self._unoffered: int | None = None  # while it has yet to see its log: its own first parcel
         self._on_disk: list[int] = []
@@ -209,6 +213,8 @@ class Parcels:
         self._follow_lots()
         if self.disk_refuses:
             self._refused = self._ticks
+        if self.ticks_behind > HUNG_TICKS and not self.is_held_back:
+            self._stalled = self._ticks
         self._ticks += 1
         if self._is_stuck or not self.every_s or self._period_of(through) > self._period_of(before):
             self.is_entry_due = True
@@ -250,6 +256,11 @@ class Parcels:
     def oldest(self) -> float:
         """When the first of all that waits was read, as far as is known."""
         return min((each.time for each in self._waiting.values() if each.time), default=math.inf)
+
+    @property
+    def is_ancient(self) -> bool:
+        """Whether the shards may soon forget the messages of some that wait."""
+        return self.oldest < self.through - ANCIENT_S
 
     @property
     def has_seen_log(self) -> bool:
@@ -358,9 +369,11 @@ class Parcels:
         self._room = min(self._room, 0) + (
             earned if self.ticks_behind <= _PROMPT_TICKS else earned // 4
         )
+        has_returned = self._ticks < self._stalled + KNOCKING_TICKS
+        owed_from = 0.0 if has_returned and self.is_ancient else self.owed_from
         for number, parcel in self._waiting.items():
             is_fresh, has_room = parcel.is_fresh(through), self._room > 0
-            is_ripe = number < self._sifting_from and parcel.time < self.owed_from
+            is_ripe = number < self._sifting_from and parcel.time < owed_from
             if parcel.is_due(through) and (is_fresh or (has_room and is_ripe)):
                 chosen[number] = parcel
                 self._room -= 0 if is_fresh else parcel.cost
@@ -412,7 +425,7 @@ class Parcels:
         again = SIFTED_RECEPTIONS // 2
         for number, parcel in old.items():
             if parcel.time >= self.owed_from:
-                self._sifting_from = number
+                self._sifting_from = min([*chosen, number][-1 - _LONGEST_RUN :])
                 break
             if parcel.sifted and (again > 0 or number in left[-_LONGEST_RUN:]):
                 chosen[number], again = parcel, again - parcel.count

@@ -6,6 +6,7 @@ whoever finds the same run in its own connection may drop it, but for copies tha
 See journal/spares.md.
 """
 
+from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from typing import Final, NamedTuple
 
@@ -18,9 +19,9 @@ from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import CLOCKED, EXCESS, TURN
 
 KEPT_MINUTES: Final = 12
-"""For a node that is cut off."""
+"""For a node that takes none meanwhile."""
 SHELVED_MINUTES: Final = 20
-"""And by that node, until its backlog gets to them."""
+"""The longest that either node keeps one, until the backlog gets to it."""
 MOST_SHELVED: Final = 16_000_000
 """Receipts (510 MB) that have yet to find their runs."""
 CURRENT_S: Final = 10.0
@@ -130,13 +131,18 @@ class Receipts:
             else:
                 self._shelf.append(each)
 
-    def match(self, parts: list[Array]) -> list[Matches]:
-        """Each connection's receptions must be in its order. Each receipt is used once."""
+    def match(self, parts: list[Array], leeways_s: Sequence[float] = ()) -> list[Matches]:
+        """Each connection's receptions must be in its order. Each receipt is used once.
+
+        A part with a leeway counts as read that much later.
+        """
         edges = [*pairwise(accumulate(map(len, parts), initial=0))]
         links = np.empty(edges[-1][1], _LINK)
         most = max(
             _link(part, links[start:end]) for part, (start, end) in zip(parts, edges, strict=True)
         )
+        for (start, end), leeway_s in zip(edges, leeways_s, strict=False):
+            links["time"][start:end] += leeway_s
         if most >= len(self._latest):
             self._latest = np.full(2 * most + 1, _NO_ROW, np.int32)
         whole = Matches(*(np.zeros(len(links), kind) for kind in (np.uint8, np.uint8, bool)))

@@ -37,6 +37,10 @@ WATCHED_TICKS: Final = 50
 """With no receipt for this long, a receiver's copies are not looked at."""
 
 _HALF_TICK_S = 0.1
+_LEEWAYS_S = (300.0, 0.0), (600.0, 0.85), (math.inf, math.inf)
+"""Up to each age, a backlog's copy is dropped though it was read this much before the recorded one.
+Shards remember a message for ten minutes, and would judge it again after that. What sifting leaves
+may take minutes more to reach them."""
 
 DROPPED = Counter("skywatch_second_copies_dropped", "Receptions that another node had recorded")
 
@@ -87,8 +91,9 @@ class Spares:
 
     @property
     def missed(self) -> Array:
-        """By receiver. The other node has such copies too, if ever, and needs no receipt."""
-        return np.asarray(self._receivers["missed"])
+        """By receiver, while the other node keeps up with it, and so has no use for receipts."""
+        missed = self._receivers["missed"]
+        return np.where(missed <= self._receivers["proved"], missed, -math.inf)
 
     def hear(self, receipts: Array, follows: Array | bool = False) -> None:
         """`follows` is whether their maker is first for each one's receiver, all else equal."""
@@ -132,8 +137,10 @@ class Spares:
         """What is left of receptions that `sift` has passed, in the order that it did."""
         self._make_room(*parts)
         self._receipts.unshelve(parts)
-        left = []
-        for copies, (ranks, _, sooner) in zip(parts, self._receipts.match(parts), strict=True):
+        ages_s = (self.through - each["server_time"].max(initial=0.0) for each in parts)
+        leeways_s = [next(s for age, s in _LEEWAYS_S if age_s < age) for age_s in ages_s]
+        left, found = [], self._receipts.match(parts, leeways_s)
+        for copies, (ranks, _, sooner) in zip(parts, found, strict=True):
             DROPPED.inc(_note_dropped(copies, dropped := (ranks > 0) & ~sooner, self._receivers))
             left.append(copies.compress(~dropped))
         return left
