@@ -61,7 +61,7 @@ We read the causes from the code, and staged the first three with answers that t
 | A delivery of up to 1 MB had 1.1 s to be answered. Over full links it was sent again and again, and the next never was. | It has 5 s. |
 | New receipts queued behind the old, so a returned node recorded every live copy too. | Each new delivery goes at once, by itself. |
 | The node recorded its backlog while the receipts for it were on their way. | A backlog waits for the receipts that a node says it still owes, for as long as they keep coming. |
-| A copy that was read 0.1 s before the recorded one is kept. A busy survivor's sweeps end later than an idle node's, and any flush between their reads is such a copy too. | A node that is not well reads 50 ms early, and a difference counts from 0.15 s. The share of these copies was not measured. |
+| A copy that was read 0.1 s before the recorded one is kept. A busy survivor's sweeps end later than an idle node's, and any flush between their reads is such a copy too. | A node that is not well reads 30 ms early. The share of these copies was not measured. For a while it was 50 ms, with a difference counting from 0.15 s, which weakened the promise of first times. |
 
 At 070f97ff the whole recorded about 1.05 copies with no fault. After a cut of ten minutes, a returned node with 201 million copies dropped 0.1 to 1 million a second, and had 148 million left after 120 s.
 During that cut, the surviving pairs dropped only about half of their second copies. A commit of over 0.6 s leaves a node not well for 5 s, and two such nodes did not wait for each other. One of them now does. That this was the cause is a guess.

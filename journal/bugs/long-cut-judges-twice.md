@@ -13,3 +13,19 @@ We did not trace why so many are kept now, and we did not keep their receptions.
 Not tried: giving no verdict to a copy that is too old to be recognised, if another node recorded its receiver at that time; or remembering messages for as long as any log is held back.
 
 Test, expected to fail: `test_copies_that_waited_out_a_cut_of_ten_minutes_get_no_verdict_of_their_own`, in tests/core/engine/test_open_bugs.py.
+
+## What ingest now keeps
+
+We found five ways by which a second copy reached the log that late, by reading and in a simulated cut of 670 s. Their shares in that run are not known, and the whole has not been run since.
+
+| a copy was kept because | now |
+| --- | --- |
+| It was read a moment before the recorded one. One in a hundred would do, for a message with many copies. | After five minutes it is dropped if that is under 1 s, and after ten always. So [first times](../../docs/guarantees.md#limits) give way to one verdict a message. |
+| The survivor made no receipts for 2 s of copies that had waited in vain. The run's first doubled messages are from the cut's first seconds. | It leaves them out only while the other node keeps up. |
+| The survivor threw away all its receipts once the oldest was 12 minutes old, which is two minutes into a slow repair. | Each is kept for 20 minutes, while the node takes any. |
+| The node recorded its oldest parcels before any peer had said that it owed receipts, or between two deliveries. | A backlog of over five minutes waits 10 s for that, and then for as long as they knock. |
+| A new delivery that took over 2 s passed for an old one, so the whole backlog seemed to have had its receipts. | An old one is over 10 s old. |
+
+That simulation recorded 596 copies over ten minutes late with only the first three cures, and 4 with all, from the cut's first two seconds. Runs that a cut or a missing frame breaks are still kept, as are feeds with no counter, so the cure for those must be in the engine.
+
+Test: `test_after_a_long_cut_second_copies_are_not_recorded_ten_minutes_late` in tests/live/ingest/test_second_copies.py.

@@ -1,6 +1,6 @@
 # Large clusters record both connections' copies
 
-Cured by [spares](../spares.md). It cost bytes and cores, and no answer.
+**Open,** but much smaller since [spares](../spares.md). It costs bytes and cores, and no answer. The first table is from before them.
 
 **Cause.** A receipt comes once the first node's entry has ended and is committed. With over 16 pairs of ingest node and shard, entries end every 0.4 s, and with over 200 every 0.6 s. A second copy may wait only 0.8 s, since
 [a longer wait lost receptions](waiting-copy-lost.md). So many copies, or all, are in an entry before their receipt comes. Backlogs are still dropped.
@@ -15,6 +15,9 @@ How often a reception is recorded in the tests' simulation (20 s; seeds 0, 101 a
 
 [Dropping second copies](../second-copies.md) had saved 43% of the logs' bytes, and 3% of the cores, at a quarter of `world`. The full-size runs of b548d205 still had that saving. [One without it](../world-runs.md#the-third-visit) took a fifth more cores, though more than this had changed.
 
-**Cure.** A copy's wait counts from when it may have arrived, and ends on the disk. No cluster has entries of 0.6 s any more. With 0.4 s, under 2% are recorded twice for nothing in the same simulation.
+**Cure.** A copy's wait counts from when it may have arrived, and ends on the disk. No cluster has entries of 0.6 s any more.
+
+**What is left.** With 0.4 s the same simulation records 1.05 copies in one data centre and 1.09 in three, where the test asks for 1.02. A copy that just misses the first node's read is recorded by both, in entries that end together.
+Only the earlier is needed, and the first node cannot know that in time. The whole `world` recorded about 1.05. Reading spares' sockets before the others' would make it rarer, and is untried.
 
 Tests: tests/live/ingest/test_second_copies.py, and `test_over_like_paths_hardly_any_is_recorded_twice` in test_simulation.py beside it.

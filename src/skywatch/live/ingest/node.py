@@ -77,7 +77,7 @@ _KNOCK_EVERY_S = 1.0
 _REGISTRY_WAIT_S = 2.0
 _REGISTRY_ASKS = 3  # the registry may have no majority while this node's log has one
 _REPORT_TICKS = 5
-_EARLY_S = 0.05
+_EARLY_S = 0.03
 """By which a node that is not well reads before the others. They then get in the same tick all that
 it got, so it need keep no copy for being the first read."""
 _TIMER_S = 0.004  # more than a timer is usually off by

@@ -48,7 +48,7 @@ RECEIPT = np.dtype([*UNDATED_RECEIPT.descr, ("time", "f8")], align=True)
 _KEY_BITS: Final = (1 << 62) - 1  # the compiler assumes that no sum overflows
 _LONGEST_RUN: Final = 4096
 _BREAK_S: Final = 1.0
-_SOONER_S: Final = 0.15  # nodes read at the same ticks, give or take less than this
+_SOONER_S: Final = 0.1  # half a tick: nodes read at the same ticks, so this tells an earlier read
 _SMALLEST_TABLE: Final = 1 << 12
 _TWINS_S: Final = 2.0  # longer than any copy waits
 _AHEAD: Final = 16

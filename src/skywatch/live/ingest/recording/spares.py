@@ -37,7 +37,7 @@ WATCHED_TICKS: Final = 50
 """With no receipt for this long, a receiver's copies are not looked at."""
 
 _HALF_TICK_S = 0.1
-_LEEWAYS_S = (300.0, 0.0), (600.0, 0.85), (math.inf, math.inf)
+_LEEWAYS_S = (300.0, 0.0), (600.0, 0.9), (math.inf, math.inf)
 """Up to each age, a backlog's copy is dropped though it was read this much before the recorded one.
 Shards remember a message for ten minutes, and would judge it again after that. What sifting leaves
 may take minutes more to reach them."""
