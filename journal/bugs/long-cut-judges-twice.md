@@ -26,6 +26,6 @@ We found five ways by which a second copy reached the log that late, by reading 
 | The node recorded its oldest parcels before any peer had said that it owed receipts, or between two deliveries. | A backlog of over five minutes waits 10 s for that, and then for as long as they knock. |
 | A new delivery that took over 2 s passed for an old one, so the whole backlog seemed to have had its receipts. | An old one is over 10 s old. |
 
-That simulation recorded 596 copies over ten minutes late with only the first three cures, and 4 with all, from the cut's first two seconds. Runs that a cut or a missing frame breaks are still kept, as are feeds with no counter, so the cure for those must be in the engine.
+That simulation recorded 596 copies over ten minutes late with only the first three cures, and 4 with all five. Those came of kept receipts being out of order, and now there are none. Runs that a missing frame breaks are still kept, as are feeds with no counter, so the cure for those must be in the engine.
 
 Test: `test_after_a_long_cut_second_copies_are_not_recorded_ten_minutes_late` in tests/live/ingest/test_second_copies.py.

@@ -506,8 +506,7 @@ def test_after_a_long_cut_second_copies_are_not_recorded_ten_minutes_late(monkey
         assert crowd.copies().min() == 1 and not decode_header(entries[-1]).backlog
         for entry in entries:
             read = decode_batch(entry).receptions["server_time"]
-            forgotten = read[read < decode_header(entry).through - 600]
-            assert np.all(forgotten < START + 22)  # runs that the cut itself broke
+            assert np.all(read > decode_header(entry).through - 600)
 
     simulate(scenario, 0)
 

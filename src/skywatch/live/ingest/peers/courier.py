@@ -7,6 +7,8 @@ not queue behind them, or it would meanwhile record every live copy too.
 import asyncio
 import contextlib
 import math
+import operator
+from bisect import insort
 from collections import deque
 from collections.abc import Callable
 from typing import Final, NamedTuple
@@ -38,6 +40,7 @@ _ANSWER_S: Final = 1.0
 _PATIENCE_S: Final = 5.0  # links are full during a repair, and sending again would add to that
 _OLD_S: Final = 2 * _PATIENCE_S  # no new delivery takes this long, so these were kept
 _NOBODY: Final = -1
+_MADE: Final = operator.itemgetter(0)
 
 
 class _Delivery(NamedTuple):
@@ -142,7 +145,7 @@ class Courier:
             if node not in self._unsent:
                 self._unsent[node] = deque()
                 self._deliveries.create_task(self._deliver_unsent(node))
-            self._unsent[node].append((made, receipts))
+            insort(self._unsent[node], (made, receipts), key=_MADE)
 
     async def _deliver_unsent(self, node: int) -> None:
         unsent, now = self._unsent[node], asyncio.get_running_loop().time
@@ -156,13 +159,13 @@ class Courier:
                 await asyncio.wait([knock], timeout=_ANSWER_S)
                 await asyncio.sleep(_ANSWER_S / 4 * (node in self._silent))  # it may fail at once
                 continue
-            parts = _oldest(unsent)
-            if await self._hand_over(node, join(parts), len(parts) < len(unsent)):
+            parts = [unsent.popleft() for _ in _oldest(unsent)]
+            if await self._hand_over(node, join([each for _, each in parts]), bool(unsent)):
                 answered = now()
-                for _ in parts:
-                    unsent.popleft()
             else:
                 self._silent.add(node)
+                for part in parts:
+                    insort(unsent, part, key=_MADE)
         self._silent.discard(node)
         if self._unsent.pop(node):
             self._others[self._others == node] = _NOBODY

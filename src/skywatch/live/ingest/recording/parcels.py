@@ -419,7 +419,7 @@ class Parcels:
         self._sifting_from = math.inf
         if self.is_held_back or not self.spares.has_receipts:
             return {}
-        old, chosen = self._old(), {}
+        old, chosen = self._old(), dict[int, Parcel]()
         left = [number for number, parcel in old.items() if parcel.sifted]
         room = SIFTED_RECEPTIONS * (sum(old[n].count for n in left) < MOST_LEFT)
         again = SIFTED_RECEPTIONS // 2
