@@ -98,7 +98,8 @@ None was changed. A small one is mostly its start. `export receptions` takes 1,5
 ## The floor, and what stands in the way
 
 Storage took 4.8 cores in the whole, with most second copies still recorded. `perf` gave 45% to the server, of which 7 points are copying and 10 encryption, 27% to the file system and 17% to the network.
-At low load it is mostly wake-ups instead.
+At low load it is mostly wake-ups instead. In a later run, with all of the above and fewer second copies, storage took 3.1 to 3.9 cores and 6 GB, before a cut and in it. The archivers took 2.3 to 3.3 once they were level,
+and archived a segment every 5 s throughout.
 
 For each reception, with second copies left out, as measured at a twenty-fifth of the size:
 
