@@ -82,9 +82,9 @@ For every pair among up to seven of a track's hearers, a filter follows the gap 
 It leaves out the largest single step, and what a wrong site or a declared error would add as the lines of sight turn. A track is convicted when all of these hold:
 
 - A gap is widening, and had clearly grown by the time that both clocks were last vouched for.
-- The pairs of the last 8 s fit one place and height, and rule out 730 m round the claim.
+- [A filter of all its ranges](known-echoes.md#one-filter-of-all-ranges) rules out 730 m round the claim.
 - There is a second witness, as in the table.
-- If three receivers could have feigned it, it is ten times likelier than their faults.
+- If three receivers could have feigned it, it is thirty times likelier than their faults.
 
 Where something else is against the claim, such as spoofed neighbours, the margin is smaller, and three clocks need no second witness. But one or two never overrule a crowd that confirms the claim to 450 m.
 

@@ -95,3 +95,39 @@ minutes. A network of over 3,000 now simply gets half as many steps, and takes t
 | growth | 319, 264, 241 | 268, 218, 280 |
 
 At growth that is within the machine's scatter, and still over twice the floor. Not tried: fewer samples, smaller changes to the model, and regions.
+
+## In regions
+
+At 5beaca6d on an idle host, `growth`'s calibrators took 0.93 cores and its learner 0.92. The learner's were [second looks](second-look.md#why-a-cold-start-owed-so-many).
+We replayed one run's samples into its four regions. These are milliseconds for each second, from second 30 on, on a busy machine.
+
+| | 5beaca6d |
+| --- | --- |
+| checking messages; solving | 81; 57 |
+| the counters' zeros | 108 |
+| tallies | 69 |
+| gains, twins and images | 62 |
+| the survey of sites | 50 |
+| acquiring and publishing clocks, and the rest | 123 |
+| **the regions** | **550** |
+| joining and encoding; the coverage map | 32; 85 |
+
+The floor is about 120: a quarter of a million copies at 0.4 µs, and one pass over each member's rows. Nothing stands out, so we sent fewer samples.
+
+| change | gain by itself |
+| --- | --- |
+| Among over 8,000 receivers, a clock is sampled only as far as the engine uses it, which is 16 ranges of a message. | A fifth fewer prompt copies, and a quarter fewer for the zeros. The regions went from 550 to 430, with a slightly steeper rule. |
+| The couplings fetch their rows six copies ahead. | With the fewer copies, 44 to 20 |
+| The solver's allowance had been for one calibrator, and each region got all of it. It is now three eighths as much. | Not timed. A region takes about 65 steps, for 160. |
+| Only learners read the cells' `experience`, and it is no part of a model's name. | 41 MB in each scorer and calibrator |
+
+We first sampled less in small networks too. Two tests that turn on one marginal fit then failed, with as little as 3% fewer samples, and a small network has nothing to save. Sampling less in a clock's first 12 s slowed the cold start: 79% were usable at second 10, for 84%.
+Among 9,000 receivers, 98.9% of honest messages are clean and 78 of 82 spoofs are alerted in 5 s, before and after.
+
+**At 100,000 receivers,** over 50 s of benchmarks/learning.py, seven regions take 81 to 143 ms a second each to calibrate, and 22 to 98 to learn. Duty adds 69 to one calibrator and 195 to one learner.
+So none averages half a core, though a learner's worst second took 2.4 s. That leaves out second looks, and reading and writing the logs.
+
+**In a live `growth`,** at 00f5d040, the calibrators still took 1.0 to 1.2 cores, so the aim of one core for them and the learners together is not met. The replayed work is under half of that, and we have not profiled the rest.
+
+**Not done.** The calibration log is 380 kB a second, of which 140 are ties: in the first minute, over half of all clocks gain or lose one each second. Publishing only the ties that have held, for crowded clocks, is untried.
+One receiver's change has the coverage map grade again every cell within 480 km, which in a large network is most of them.

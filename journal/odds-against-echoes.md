@@ -58,7 +58,7 @@ One of those, 200 km out in seed 140205, is new and not traced. On 300 real seed
 
 ## What is still short
 
-- **`attack-edges`** is not won back, and we did not trace why. Our ten tuning worlds lost only one point to the allowance, so it is probably another change, in a few worlds. Seeds 140000 to 140006 lose the most.
+- **`attack-edges`** is not won back, and we did not trace why. Our ten tuning worlds lost only one point to the allowance, so it is probably another change, in a few worlds. Seeds 140000 to 140006 lose the most. [It has been traced since](known-echoes.md).
 - **Coasts and drags.** Of what we tried, only a smaller margin at 680 m reaches 76% on coasts: 76.6% with the hinted one and no second witness. That convicts drifts that [stop short of the limit](bugs/error-under-680-m.md).
   With the margin, alerting on every candidate whatever its witnesses gives 75.3% on coasts and 94.6% in `everyday`, with 1,180 false incidents. So no table reaches the aims on this evidence. Other frames and Comm-B wind were not built.
 - **`clean` with no clocks** was 77.1, 78.1 and 78.3%, and is 77.2, 72.3 and 77.4%. So it falls in some worlds only. Seed 140200 shows it, and is not traced.

@@ -146,6 +146,35 @@ Now every aircraft keeps 24 hearers, all choosing by one ranking, and receivers 
 Alerts were the same in `benchmarks/second_look.py`: 123 of 124 in a small hub (seed 74000, 340 receivers at 60 copies), and 174 of 183 with no hub (74001). Those are one party each, and got no quicker.
 The bound itself is as it was: six compressed parties of 5 million receptions, and three copies of the one at work, or about 2 GB.
 
+## Why a cold start owed so many
+
+With no fault, the learner at `growth` still took 0.9 cores, nearly all for looks. We printed the late copies and what was owed, second by second.
+
+About three of 50,000 feeds stall each second, for up to 12 s. A hub has 1,500, so two of them are nearly always late at once. That costs no look while verdicts are fine, but a hub's clocks come only at second 18.
+Feeds that stall in their first seconds are also undated, which reaches 120 s back. After second 27 nothing more was owed.
+
+| option | |
+| --- | --- |
+| Owe nothing in a network's first seconds | A restart with full spools is just when a look is needed. |
+| Compare the numbers of late and prompt copies | For undated copies there is no span to count in. |
+| Count the hearers that are prompt when the backlog comes | After a long outage the aircraft has other hearers. |
+| **Remember the aircraft's latest run of messages that twelve prompt clocks heard** | Aircraft owed a look at `growth` went from 512 to none. |
+
+In benchmarks/second_look.py, on fresh seed 160000, all 153 spoofs are alerted with and without stalls, and no honest aircraft is. So it was before.
+
+## What bounds a look
+
+| part | grew with | now |
+| --- | --- | --- |
+| uptimes | receivers times the span: 0.7 GB for 185 s of `world`, by our count, and thrice that while sorted | one span for each unbroken time of listening |
+| who heard what | the span's receptions | one count for each pair |
+| entries read | the time that the look had waited | up to 30 s after it was owed |
+| opening archived segments | the logs times the segments, once those were over four | The logs are read abreast, and two segments are kept, of 1.1 GB at most. |
+| a suspect's case | a copy of every clock and radio for each second | one copy |
+
+We did not time these apart. **A look still reads the whole record of its span twice,** since a log has no index by place. In `world`, looks at 11 and at 2 thinly heard aircraft took 46 and 70 s, on busy hosts and before the last three rows.
+A cluster's start there still owes such looks, since some of its feeds are then really late, and some copies were dated over 300 s too early. Reading once would need the hearers to be known beforehand, from their sites. That is untried, and so is sharing looks among machines.
+
 ## The alert's time
 
 Once [a lone counter's time](two-signs.md) became `arrived`, five of those 183 alerts had a `time` up to a minute after their spoof had ended. An alert now names a verdict from within the spoof, if one has its time of sending.
@@ -155,7 +184,7 @@ That left one, so the benchmark counts 178, where it had counted 179. `spoofed_f
 
 | step | rule |
 | --- | --- |
-| An aircraft is owed a look | Two of its hearers were over 2.5 s late at once, and for over 1.25 s of that it had no verdict that was `suspect`, or `clean` to 2 km. |
+| An aircraft is owed a look | Two of its hearers were over 2.5 s late at once, and for over 1.25 s of that it had no verdict that was `suspect`, or `clean` to 2 km, and no message that twelve prompt receivers with counters heard. |
 | The look begins | 4 s after its last late copy, or 30 s after its first. It waits up to 10 s for other aircraft, so that one look serves a whole stall. |
 | It covers | Up to 150 s, and the 30 s before, from which it learns clocks. It reads the aircraft that are owed it, and 24 others for each of their ten best hearers. |
 | It runs | In the active learner's process, at low priority, and [gives way](right-of-way.md) to late scorers. `score` takes its own. |

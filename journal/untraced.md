@@ -24,7 +24,6 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | order | From a cold start with no clocks, the grader counted one `seq` twice and 12 errors of order in three worlds. d751e578 has 3 and 23. | `no-clocks-untrained`, seeds 5100 to 5102 |
 | refusal, by reading | An ingest node takes no feeders while its machine has no cluster time. | [a restart with no majority](bugs/restart-refuses-feeders.md) |
 | spells, by reading | A spell that only a backlog shows can be split, doubled or ended early. | [a jam in a backlog](bugs/jam-in-backlog-unlisted.md) |
-| fewer alerts | At the edges of a regional attack, 74.5% are alerted in 5 s and 83.4% in 30 s. d751e578 has 78.2 and 90.1%. | `attack-edges`, most in seeds 140000 to 140006 |
 | false incidents | Three more were unconfirmed. | `cold-drags` 13 and 140243; `cheap-clocks` 140201 |
 | track | One aircraft of 360 was followed at a second place, 130 km out, for 56 points. | [sick clocks](bugs/sick-clock-misplaces-tracks.md) |
 | status | After a real loss of power, `status` passed 31 to 65 s after the repair. On six machines, `delayed` showed for a moment 47 s after two had returned. | [pairs of faults](pairs-of-faults.md) |

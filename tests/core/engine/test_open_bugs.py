@@ -46,5 +46,5 @@ def test_three_hearers_points_are_inside_their_radius_while_a_vouched_clock_drif
 # Not strict, since 25 minutes of learning can end otherwise on another processor.
 @pytest.mark.xfail(reason="honest-drifts-alerted", raises=AssertionError)
 def test_a_thin_coast_with_young_and_slipping_clocks_has_no_false_incident():
-    grade, _ = unkind.run(None, unkind.trial_of("thin-coasts", 140205))
+    grade, _ = unkind.run(None, unkind.trial_of("thin-coasts", 160017))
     assert not grade.false_incidents
