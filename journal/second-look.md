@@ -212,6 +212,7 @@ the feeds, for 4 to 130 s at a time. Spoofs last 25 s. Each row has 57 honest fl
 A look misses a spoof that:
 
 - only feeds with no counter show, or fewer than three receivers heard
+- twelve prompt counters heard, if their clocks are not yet trusted and only the stalled ones are. [No look is owed](#why-a-cold-start-owed-so-many) then. A jump is still alerted live, but a drag waits for their clocks. A review staged the missing look, though not a lost alert
 - leaps along its own path, as a paused counter would make an honest flight do
 - replays old frames, as a slow feed would
 - follows another in the same look, or comes while an incident is open
