@@ -28,4 +28,4 @@ We found five ways by which a second copy reached the log that late, by reading 
 
 That simulation recorded 596 copies over ten minutes late with only the first three cures, and 4 with all five. Those came of kept receipts being out of order, and now there are none. Runs that a missing frame breaks are still kept, as are feeds with no counter, so the cure for those must be in the engine.
 
-Test: `test_after_a_long_cut_second_copies_are_not_recorded_ten_minutes_late` in tests/live/ingest/test_second_copies.py.
+Test: `test_after_a_long_cut_second_copies_are_not_recorded_ten_minutes_late` in tests/live/ingest/test_second_copies.py. The first times that it gives up are part of this bug, and `test_a_first_read_keeps_its_time_however_long_it_was_held` there is expected to fail.

@@ -485,6 +485,16 @@ def test_but_not_if_shards_may_have_forgotten_their_messages(age_s, later_s, kep
     assert len(*spares.sift_backlog([own])) == kept
 
 
+@pytest.mark.xfail(reason="long-cut-judges-twice", strict=True, raises=AssertionError)
+def test_a_first_read_keeps_its_time_however_long_it_was_held():
+    """It is given up for as long as the shards would judge that copy again."""
+    own, recorded = run_of_five(), run_of_five()
+    own["server_time"], recorded["server_time"] = START, START + 20
+    passed_on(spares := spares_with_receipt(recorded), own[:0], START + 610)
+
+    assert len(*spares.sift_backlog([own])) == 5
+
+
 def test_after_a_long_cut_second_copies_are_not_recorded_ten_minutes_late(monkeypatch):
     """The node that returns has the faster path, and takes receipts only slowly at first."""
     monkeypatch.setattr(f"{__name__}.PER_S", 12)
