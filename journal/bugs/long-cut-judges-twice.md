@@ -20,7 +20,7 @@ We found five ways by which a second copy reached the log that late, by reading 
 
 | a copy was kept because | now |
 | --- | --- |
-| It was read a moment before the recorded one. One in a hundred would do, for a message with many copies. | After five minutes it is dropped if that is under 1 s, and after ten always. So [first times](../../docs/guarantees.md#limits) give way to one verdict a message. |
+| It was read a moment before the recorded one. One in a hundred would do, for a message with many copies. | After five minutes it is recorded for its time, and flagged so that it is not judged. A first cure, d16ef8d2, dropped it, which broke the promise that a reception keeps its first time. |
 | The survivor made no receipts for 2 s of copies that had waited in vain. The run's first doubled messages are from the cut's first seconds. | It leaves them out only while the other node keeps up. |
 | The survivor threw away all its receipts once the oldest was 12 minutes old, which is two minutes into a slow repair. | Each is kept for 20 minutes, while the node takes any. |
 | The node recorded its oldest parcels before any peer had said that it owed receipts, or between two deliveries. | A backlog of over five minutes waits 10 s for that, and then for as long as they knock. |
@@ -28,4 +28,4 @@ We found five ways by which a second copy reached the log that late, by reading 
 
 That simulation recorded 596 copies over ten minutes late with only the first three cures, and 4 with all five. Those came of kept receipts being out of order, and now there are none. Runs that a missing frame breaks are still kept, as are feeds with no counter, so the cure for those must be in the engine.
 
-Test: `test_after_a_long_cut_second_copies_are_not_recorded_ten_minutes_late` in tests/live/ingest/test_second_copies.py. The first times that it gives up are part of this bug, and `test_a_first_read_keeps_its_time_however_long_it_was_held` there is expected to fail.
+Test: `test_after_a_long_cut_first_times_are_kept_and_no_second_copy_is_judged_ten_minutes_late` in tests/live/ingest/test_second_copies.py.

@@ -20,6 +20,7 @@ from skywatch.core.intake.records import (
     empty_batch,
 )
 from skywatch.formats.receptions import Header, decode_batch, decode_header, encode_entry
+from skywatch.history.archive.twins import once
 from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.peers.reports import Report, as_bits
 from skywatch.live.ingest.recording import holding
@@ -475,27 +476,36 @@ def test_a_backlog_keeps_the_copies_that_were_read_before_the_recorded_ones(late
 
 
 @pytest.mark.parametrize(
-    ("age_s", "later_s", "kept"), [(290, 0.4, 5), (310, 0.4, 0), (590, 20, 5), (610, 20, 0)]
+    ("age_s", "later_s", "judged"), [(290, 0.4, 5), (310, 0.4, 0), (590, 20, 0), (610, 20, 0)]
 )
-def test_but_not_if_shards_may_have_forgotten_their_messages(age_s, later_s, kept):
+def test_however_long_they_were_held_but_not_to_be_judged_once_shards_may_have_forgotten(
+    age_s, later_s, judged
+):
     own, recorded = run_of_five(), run_of_five()
     own["server_time"], recorded["server_time"] = START, START + later_s
     passed_on(spares := spares_with_receipt(recorded), own[:0], START + age_s)
 
-    assert len(*spares.sift_backlog([own])) == kept
+    (kept,) = spares.sift_backlog([own])
+    assert len(kept) == 5 and np.count_nonzero(kept["flags"] & EXCESS == 0) == judged
+
+    recorded["id"], recorded["connection"] = np.arange(5), 7
+    kept["id"] = 5 + np.arange(5)
+    exported = once(join([recorded, kept]), recorded["id"])
+    assert sorted(exported["id"]) == [*range(5)] and {*exported["server_time"]} == {START}
 
 
-@pytest.mark.xfail(reason="long-cut-judges-twice", strict=True, raises=AssertionError)
-def test_a_first_read_keeps_its_time_however_long_it_was_held():
-    """It is given up for as long as the shards would judge that copy again."""
+def test_an_old_copy_that_nobody_else_recorded_is_still_judged():
     own, recorded = run_of_five(), run_of_five()
     own["server_time"], recorded["server_time"] = START, START + 20
+    own["clock"] += 1
     passed_on(spares := spares_with_receipt(recorded), own[:0], START + 610)
 
-    assert len(*spares.sift_backlog([own])) == 5
+    assert np.array_equal(*spares.sift_backlog([own]), own)
 
 
-def test_after_a_long_cut_second_copies_are_not_recorded_ten_minutes_late(monkeypatch):
+def test_after_a_long_cut_first_times_are_kept_and_no_second_copy_is_judged_ten_minutes_late(
+    monkeypatch,
+):
     """The node that returns has the faster path, and takes receipts only slowly at first."""
     monkeypatch.setattr(f"{__name__}.PER_S", 12)
 
@@ -515,8 +525,10 @@ def test_after_a_long_cut_second_copies_are_not_recorded_ten_minutes_late(monkey
         entries = world.entries("receptions-0")
         assert crowd.copies().min() == 1 and not decode_header(entries[-1]).backlog
         for entry in entries:
-            read = decode_batch(entry).receptions["server_time"]
+            copies = decode_batch(entry).receptions
+            read = copies["server_time"][copies["flags"] & EXCESS == 0]
             assert np.all(read > decode_header(entry).through - 600)
+        assert np.max(crowd.first_logged - crowd.first_read) < TICK_S / 2
 
     simulate(scenario, 0)
 

@@ -22,7 +22,7 @@ import numpy as np
 from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
-from skywatch.live.ingest.recording.spares import Lot, Spares
+from skywatch.live.ingest.recording.spares import ANCIENT_S, Lot, Spares
 
 FRESH_S: Final = 2.0
 """A parcel that has waited longer no longer goes first."""
@@ -49,8 +49,8 @@ EXPOSED_TICKS: Final = 5
 not taken by then, the node is full."""
 REFUSED_TICKS: Final = 150
 """For which a disk that has refused a parcel is not relied on."""
-ANCIENT_S, KNOCKING_TICKS = 300.0, 50
-"""After a stall, a backlog that old waits this long for other nodes to say that they owe receipts.
+KNOCKING_TICKS: Final = 50
+"""After a stall, an ancient backlog waits this long for other nodes to say that they owe receipts.
 A second copy that is recorded ten minutes late gets a verdict of its own."""
 HUNG_TICKS: Final = 25
 """So it is if the log and the disk are both this far behind, though neither has refused."""

@@ -6,7 +6,6 @@ whoever finds the same run in its own connection may drop it, but for copies tha
 See journal/spares.md.
 """
 
-from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from typing import Final, NamedTuple
 
@@ -131,18 +130,13 @@ class Receipts:
             else:
                 self._shelf.append(each)
 
-    def match(self, parts: list[Array], leeways_s: Sequence[float] = ()) -> list[Matches]:
-        """Each connection's receptions must be in its order. Each receipt is used once.
-
-        A part with a leeway counts as read that much later.
-        """
+    def match(self, parts: list[Array]) -> list[Matches]:
+        """Each connection's receptions must be in its order. Each receipt is used once."""
         edges = [*pairwise(accumulate(map(len, parts), initial=0))]
         links = np.empty(edges[-1][1], _LINK)
         most = max(
             _link(part, links[start:end]) for part, (start, end) in zip(parts, edges, strict=True)
         )
-        for (start, end), leeway_s in zip(edges, leeways_s, strict=False):
-            links["time"][start:end] += leeway_s
         if most >= len(self._latest):
             self._latest = np.full(2 * most + 1, _NO_ROW, np.int32)
         whole = Matches(*(np.zeros(len(links), kind) for kind in (np.uint8, np.uint8, bool)))

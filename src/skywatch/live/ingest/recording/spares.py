@@ -16,7 +16,7 @@ from prometheus_client import Counter
 
 from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
-from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
+from skywatch.core.intake.records import EXCESS, RECEPTION, Batch, empty_batch
 from skywatch.live.ingest.recording.receipts import (
     RECEIPT,
     SECOND,
@@ -36,11 +36,11 @@ a spare until it has had none in time for this long."""
 WATCHED_TICKS: Final = 50
 """With no receipt for this long, a receiver's copies are not looked at."""
 
+ANCIENT_S: Final = 300.0
+"""Shards remember a message for ten minutes, and would judge it again after that. A backlog that is
+this old may take the rest of that time to reach them."""
+
 _HALF_TICK_S = 0.1
-_LEEWAYS_S = (300.0, 0.0), (600.0, 0.9), (math.inf, math.inf)
-"""Up to each age, a backlog's copy is dropped though it was read this much before the recorded one.
-Shards remember a message for ten minutes, and would judge it again after that. What sifting leaves
-may take minutes more to reach them."""
 
 DROPPED = Counter("skywatch_second_copies_dropped", "Receptions that another node had recorded")
 
@@ -137,12 +137,12 @@ class Spares:
         """What is left of receptions that `sift` has passed, in the order that it did."""
         self._make_room(*parts)
         self._receipts.unshelve(parts)
-        ages_s = (self.through - each["server_time"].max(initial=0.0) for each in parts)
-        leeways_s = [next(s for age, s in _LEEWAYS_S if age_s < age) for age_s in ages_s]
-        left, found = [], self._receipts.match(parts, leeways_s)
-        for copies, (ranks, _, sooner) in zip(parts, found, strict=True):
+        left = []
+        for copies, (ranks, _, sooner) in zip(parts, self._receipts.match(parts), strict=True):
             DROPPED.inc(_note_dropped(copies, dropped := (ranks > 0) & ~sooner, self._receivers))
-            left.append(copies.compress(~dropped))
+            left.append(kept := copies.compress(~dropped))
+            is_ancient = kept["server_time"] < self.through - ANCIENT_S
+            kept["flags"][sooner[~dropped] & is_ancient] |= EXCESS  # kept only for its first time
         return left
 
     def dropped_until(self, uptimes: Array) -> Array:
