@@ -122,3 +122,81 @@ The tail had become the trouble:
 - Two returned ingest nodes still had backlogs after 600 s, one of them 123 million receptions, so `status` never passed. Another had finished in 300 s.
 - A surviving ingest node on a slow processor filled its core, fell behind and refused feeders. Matching receipts was then 30% of its time.
 - The returned gateways were full, and their streams were still being caught up, seven minutes after the repair.
+
+## The second table, at 8881da6d
+
+    skywatch bench world --near --set seed=60005 --set quiet_s=60 --fault cut-off --fault-after 50
+
+The same machines as for 070f97ff, and again the whole cut. Since then a late shard stopped waiting for a slow log, backlogs are sifted ahead of the shards, far writers commit larger records, and the archive is refilled after the replicas.
+
+### Against the target
+
+| | wanted | measured | |
+| --- | --- | --- | --- |
+| with no fault | 24 cores, 50 GiB | 33.5 cores, 52 GiB | missed |
+| through the cut | 34 cores | 36.2, of which the survivors took about 28 | missed |
+| p99 of every 10 s | 5 s | at most 4.7 s in the cut. After it, 6.5 s in the first 10 s and then at most 3.5. | missed in 1 period of 120 |
+| attacks alerted in 5 s | 95% | 88% in the cut, and 91% in all. At 070f97ff it was 94% and 92%. | missed; the fall is not traced |
+| busiest link | 3 Gbit/s | 4.2, then 3.0 to 3.1 for 40 s | missed |
+| missing, misordered | none | none of 473,000 | met |
+| doubled | none | [108](bugs/long-cut-judges-twice.md) | missed |
+| false incidents | 1 in 1,000 hours | none in 10,800 | met |
+| `status` after the repair | passes in 600 s | first at 271 s. It then failed 18 of 65 times, mostly for connections "yet to reach two machines". | met, but not steadily |
+
+### Phases
+
+| phase | half | 90% | last | limit | how the limit is counted | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| start | 20 | 37 | 40 | 3 | as above | gateways were reading the registry, as clients added their tokens |
+| the cut, until a shard is on time | 0 | 85 | 130 | 1.5 | as above | stragglers: 30 of 229,000 verdicts took over 5 s, and one is 1% of a shard's timed ones in 5 s or so |
+| repair: shards on time | 0 | 5 | 10 | 1.5 | an election | waiting: storage had no leader for 5 to 10 s |
+| repair: replicas | 96 | 96 | 96 | 14 | as above | waiting, in JetStream's copy. One was 65% idle, and the other's host took 28%. |
+| repair: lane leaders placed | 101 | 101 | 106 | 14 | the same | waiting for the replicas |
+| repair: the archive | 161 | 201 | 201 | 20 | 600 s at 6.5 bytes a reception is 12 GB, over two links at 2.3 Gbit/s | rationed, and after the replicas |
+| repair: backlogs | 201 | 271 | 271 | 36 | 200 million a node at 90 ns, in the half of a core that is free | a slow processor: its main thread took 0.79 of a core |
+| repair: any problem in `status` | 101 | 246 | 271 | 36 | the slowest of the above | that machine |
+| repair: streams current | 0 | 134 | - | 60 | a worldwide stream is 10 GB behind, at 1.3 Gbit/s | more work: the returned gateways' one thread was full |
+
+### One verdict
+
+| stage | steady: typical | slowest 1% | cut: typical | slowest 1% | repair: typical | limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| `feed` | 0.29 | 0.49 | 0.31 | 0.41 | 0.26 | 0.06 |
+| `backlog` | 0.03 | 0.07 | 0.04 | 0.06 | 0.03 | 0 |
+| `log` | 0.15 | 0.28 | 0.26 | 0.39 | 0.18 | 0.06; 0.12 in the cut |
+| `queue` | 0.22 | 0.26 | 0.32 | 0.41 | 0.23 | 0 |
+| `order` | 0 | **0.94** | 0.01 | **0.95** | 0 | a rule |
+| `engine` | 0.06 | 0.09 | 0.08 | 0.10 | 0.07 | 0.04 |
+| `commit` | 0.07 | 0.10 | 0.13 | 0.14 | 0.08 | 0.03; 0.08 |
+| from its tick's start to the operator | 0.41 | **1.44** | 0.48 | 0.78 | 0.46 | 0.11 |
+| **from transmission to the operator** | **1.09** | **3.7** | **1.35** | **3.1** | **1.17** | **0.25**; 0.35 |
+
+After the repair the slowest 1% took 3.5 s.
+
+### The machines' time
+
+| percent | computing | in the kernel | network interrupts | waiting for a disk | stolen by the host | idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| 18 that compute: steady; cut; repair | 32; 36; 39 | 9; 9; 10 | 3; 3; 3 | 0; 0; 0 | 8; 5; 5 | 48; 47; 43 |
+| 6 that store | 7; 7; 8 | 13; 10; 14 | 4; 3; 4 | 1; 1; 2 | 10; 7; 11 | 65; 73; 61 |
+
+| role | cores: steady; cut; repair | steady: in the kernel | threads queued for a core | busiest main thread: steady; repair | GiB: steady; repair | floor, cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 18 ingest nodes | 9.7; 9.7; 10.1 | 2.6 | 0.8 | 0.74; 0.76 | 12; 17 | 4.2 |
+| 36 scorers | 8.0; 8.3; 9.3 | 0.9 | 2.3 | 0.25; 0.27 | 13; 20 | 5.7 |
+| 18 gateways | 5.2; 7.9; 8.3 | 0.8 | 0.7 | 0.42; 0.95 | 4; 6 | 0.6 |
+| 6 storage servers | 3.7; 3.3; 4.5 | 1.8 | 0.4 | | 6; 10 | 0.6 |
+| 24 archivers | 3.4; 2.9; 3.6 | 0.8 | 1.0 | 0.11; 0.11 | 5; 6 | 2.3 |
+| the rest | 3.5; 4.1; 4.1 | 0.4 | 1.1 | | 13; 23 | 0.6 |
+| all | 33.5; 36.2; 39.9 | 7.3 | 6.3 | | 52; 80 | 14 |
+
+### What stands in the way
+
+Cores are 2.4 times their floor, a typical verdict 4.4 times its limit, and the repair 7.5 times.
+
+- **Ticks of 0.4 s.** A verdict waits for a sweep, for the slowest of 18 logs, and for its gateway's round: about 0.75 s of the 1.09. Shorter ticks cost a message for each of 216 pairs of log and shard.
+- **Ingest reads and parses both connections.** At 070f97ff, picking frames was 31% of it, and reading sockets 21%.
+- **Gateways are furthest from their floor.** Each of 18 encodes and encrypts for its own streams, and 42% of their time was in Python. They take 2.7 cores more in a cut, which we did not profile.
+- **The learner never rests.** It held 1 to 2 cores, and 12 GiB after the repair.
+- **One thread sifts a backlog, and one catches streams up.** That is the repair's tail.
+- **JetStream's copy has no limit on its rate,** and sets the busiest link.

@@ -18,7 +18,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [honest-drifts-alerted](honest-drifts-alerted.md): Honest aircraft are alerted as drifting, where clocks are cheap or hearers few
 - [interrupted-moves-lock-gate](interrupted-moves-lock-gate.md): A move that is interrupted twice can leave the gate shut with every node up
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
-- [long-cut-judges-twice](long-cut-judges-twice.md): After a cut of ten minutes, a quarter of its messages get a second, late verdict
+- [long-cut-judges-twice](long-cut-judges-twice.md): After a cut of ten minutes, some of its messages get a second, late verdict
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record some of both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
 - [lost-waits-for-thawed-copies](lost-waits-for-thawed-copies.md): After an outage with a paused node, `lost` can come after a status that says all is on time
