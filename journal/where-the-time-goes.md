@@ -141,21 +141,21 @@ The same machines as for 070f97ff, and again the whole cut. Since then a late sh
 | missing, misordered | none | none of 473,000 | met |
 | doubled | none | [108](bugs/long-cut-judges-twice.md) | missed |
 | false incidents | 1 in 1,000 hours | none in 10,800 | met |
-| `status` after the repair | passes in 600 s | first at 271 s. It then failed 18 of 65 times, mostly for connections "yet to reach two machines". | met, but not steadily |
+| `status` after the repair | passes in 600 s | first at 271 s. It then failed 23 of 66 times, mostly for connections "yet to reach two machines". It failed in the minute before the cut too. | met, but not steadily |
 
 ### Phases
 
 | phase | half | 90% | last | limit | how the limit is counted | why the last were last |
 | --- | --- | --- | --- | --- | --- | --- |
-| start | 20 | 37 | 40 | 3 | as above | gateways were reading the registry, as clients added their tokens |
-| the cut, until a shard is on time | 0 | 85 | 130 | 1.5 | as above | stragglers: 30 of 229,000 verdicts took over 5 s, and one is 1% of a shard's timed ones in 5 s or so |
+| start | 20 | 37 | 40 | 3 | as above | a gateway's registry was behind, probably with the clients' new tokens |
+| the cut, until a shard is on time | 0 | 85 | 130 | 1.5 | as above | stragglers: 30 of 229,000 verdicts took over 5 s, and two in 5 s count a shard as late |
 | repair: shards on time | 0 | 5 | 10 | 1.5 | an election | waiting: storage had no leader for 5 to 10 s |
 | repair: replicas | 96 | 96 | 96 | 14 | as above | waiting, in JetStream's copy. One was 65% idle, and the other's host took 28%. |
 | repair: lane leaders placed | 101 | 101 | 106 | 14 | the same | waiting for the replicas |
-| repair: the archive | 161 | 201 | 201 | 20 | 600 s at 6.5 bytes a reception is 12 GB, over two links at 2.3 Gbit/s | rationed, and after the replicas |
+| repair: the archive | 161 | 201 | 201 | 41 | 600 s at 13 bytes a reception is 23 GB, over two links at 2.3 Gbit/s | rationed, and after the replicas |
 | repair: backlogs | 201 | 271 | 271 | 36 | 200 million a node at 90 ns, in the half of a core that is free | a slow processor: its main thread took 0.79 of a core |
-| repair: any problem in `status` | 101 | 246 | 271 | 36 | the slowest of the above | that machine |
-| repair: streams current | 0 | 134 | - | 60 | a worldwide stream is 10 GB behind, at 1.3 Gbit/s | more work: the returned gateways' one thread was full |
+| repair: any problem in `status` | 101 | 246 | 271 | 41 | the slowest of the above | that machine |
+| repair: streams current | 0 | 134 | - | 210 | a worldwide stream is about 34 GB behind, at 1.3 Gbit/s | more work: two worldwide streams never were, and their gateways' one thread was full |
 
 ### One verdict
 
@@ -192,7 +192,7 @@ After the repair the slowest 1% took 3.5 s.
 
 ### What stands in the way
 
-Cores are 2.4 times their floor, a typical verdict 4.4 times its limit, and the repair 7.5 times.
+Cores are 2.4 times their floor, a typical verdict 4.4 times its limit, and the repair 6.6 times.
 
 - **Ticks of 0.4 s.** A verdict waits for a sweep, for the slowest of 18 logs, and for its gateway's round: about 0.75 s of the 1.09. Shorter ticks cost a message for each of 216 pairs of log and shard.
 - **Ingest reads and parses both connections.** At 070f97ff, picking frames was 31% of it, and reading sockets 21%.
