@@ -190,6 +190,19 @@ After the repair the slowest 1% took 3.5 s.
 | the rest | 3.5; 4.1; 4.1 | 0.4 | 1.1 | | 13; 23 | 0.6 |
 | all | 33.5; 36.2; 39.9 | 7.3 | 6.3 | | 52; 80 | 14 |
 
+### Other limits
+
+    skywatch bench world --near --set seed=60005 --set quiet_s=35 --set duration_s=165 --fault reconnect --fault-after 10
+
+One more run at 8881da6d, on the same machines, had two faults in turn. None of its 382,000 timed messages had a wrong or missing answer.
+
+| fault | result |
+| --- | --- |
+| All 2,000 streams left for 10 s, and came back at once. | Half were current in 3.4 s, 99% in 8.3 s, and all but one in 24 s. That one took 32.5 s, against a target of 30. |
+| 45 s later, two storing machines 80 ms apart lost power, with their unsynced writes. They were started again after 30 s. | No 10 s had a p99 over 3.9 s, and the longest wait was 6.1 s. They were still copying replicas when the load ended, 35 s after their start. We did not check the archive. |
+
+Not run: 5 million receptions a second, the loss of two machines that take feeders, and a data centre down with a restart elsewhere.
+
 ### What stands in the way
 
 Cores are 2.4 times their floor, a typical verdict 4.4 times its limit, and the repair 6.6 times.
