@@ -86,3 +86,8 @@ catches ten planted ones. Every bug above, and those in [old and damaged
 disks](old-and-damaged-disks.md), came from real servers doing something that the fake did not. A
 test of repeated failures did show one in our design of standbys: their back-off against duels would
 also have grown with each real takeover. It now ends when they hear another writer.
+
+## A race in the test of a start with no leader
+
+That test failed once, in a full run, before its fault was staged. Both servers dialled at once, and each closed the other's routes as duplicates. They would have dialled again after a second.
+But the test had seen a route made, and killed one of them half a second later, so no group ever started. It now waits for a route that is still there after that half second. Its checks and limits are unchanged.

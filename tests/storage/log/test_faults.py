@@ -104,6 +104,10 @@ async def test_nor_if_the_servers_once_died_between_a_description_and_its_checks
 
 
 async def test_a_replica_that_started_without_a_leader_to_copy_from_is_brought_back(servers):
+    def has_a_route():
+        made = servers.times_said("a", "Route connection created")
+        return made > servers.times_said("a", "Router connection closed")
+
     async with traffic(servers) as flow:
         await flow.write(5)
         await servers.healthy()
@@ -114,8 +118,11 @@ async def test_a_replica_that_started_without_a_leader_to_copy_from_is_brought_b
             block.unlink()  # as if it had only just begun to copy them
         servers.start("a", "b")
         servers.trust("a", "b")
-        await until(lambda: servers.said("a", "Route connection created"))
-        await asyncio.sleep(0.5)  # its groups start once there is a route, and elect after 4 s
+        while True:
+            await until(has_a_route)
+            await asyncio.sleep(0.5)  # its groups start once there is a route, and elect after 4 s
+            if has_a_route():  # two servers that dial at once may each close the other's
+                break
         servers.kill("b")
         await until(lambda: servers.said("a", "Draining and replaying snapshot"))
         async with background(supervise(servers, "a")):
