@@ -84,4 +84,4 @@ With 1,070 victims at once (`benchmarks.event_storm`), the dispatcher's longest 
 - **`malloc` is 4% with no fault, and 8% after a repair,** in glibc's search of its free lists. The benchmark shows 1%, so a long-lived heap is the likely cause. We tried no other allocator.
 - **A gateway has one thread, so a ten-minute backlog takes minutes.** After the repair the returned gateways stayed at a core each, and some had not finished seven minutes on. They also index ten minutes of alerts, and read the log apart for a worldwide stream.
   Clients that know a second address owe nothing.
-- All 2,000 streams have not reconnected at once on the 24 machines since these changes.
+- When all 2,000 streams [reconnected at once](where-the-time-goes.md#other-limits), one took 32.5 s against a target of 30. The rest took 24 s or less.
