@@ -94,3 +94,7 @@ Worlds differ by more than versions do, so only the cells of one row compare. On
 - **A sooner survey for a shared offset.** A district that was never cleared is surveyed every 10 s. Every 2 s alerted a group about 10 s sooner, but the first fit that passes is the roughest, and in one of ten worlds it convicted an honest newcomer. Not taken.
 
 Tests: tests/core/engine/test_echoes.py and test_growth.py, and tests/core/learning/clocks/test_bearings.py.
+
+## After the last changes to sequencing
+
+`benchmarks/detection.py everyday --seeds 170000 170005` had 1,910 episodes that two receivers heard. At 47b2d0a3, 79% were alerted in 2 s, 95% in 5 s and 98% in 30 s, where d751e578 had 75, 94 and 98%. Neither had a false incident, and both called 90% of honest messages clean.

@@ -7,9 +7,9 @@ Every one was a late `insufficient_coverage` with no `seq`, and came 607 to 1,04
 At 8881da6d (seed 60005) there were 108, all from the cut's first 70 s, and 608 to 622 s late. Backlogs were then recorded in 270 s, so the rest came within ten minutes.
 
 The engine remembers a message for ten minutes. A returned ingest node sends its backlog oldest first, so after a cut of that length every copy is older.
-It drops the copies for which it has a survivor's receipt, but one that it keeps is enough, and a message has 19 to 300.
+It drops the copies for which it has a survivor's receipt, but one that reaches the engine is enough, and a message has 19 to 300.
 
-We did not trace why copies are kept, and we did not keep their receptions. One lead is that a copy which was read 0.15 s before the recorded one is [kept on purpose](../spares.md#after-a-cut), and the survivors were busy.
+We did not keep the receptions of those runs, so their cause is not traced. The causes that we found afterwards are below. One is that a copy which was read before the recorded one is [kept on purpose](../spares.md#after-a-cut).
 
 Not tried: giving no verdict to a copy that is too old to be recognised, if another node recorded its receiver at that time; or remembering messages for as long as any log is held back.
 
@@ -17,7 +17,7 @@ Test, expected to fail: `test_copies_that_waited_out_a_cut_of_ten_minutes_get_no
 
 ## What ingest now keeps
 
-We found five ways by which a second copy reached the log that late, by reading and in a simulated cut of 670 s. Their shares in that run are not known, and the whole has not been run since.
+We found five ways by which a second copy reached the log that late, by reading and in a simulated cut of 670 s. Their shares in that run are not known, and the whole has not been run since these cures.
 
 | a copy was kept because | now |
 | --- | --- |
