@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from skywatch.base import edition
 from skywatch.base.errors import InputError
 from skywatch.cluster import edits
+from skywatch.cluster.config import NodeSpec, Role
 from skywatch.cluster.registry import Change, Filters, Registry, Webhook
 from skywatch.live.delivery import webhooks
 from skywatch.live.delivery.paging import bodies
@@ -79,6 +80,21 @@ async def test_slack_gets_one_page_for_an_event_and_one_for_a_lone_spoof(served,
     await rig.shards[0].say(changes=[now_change(99, "closed", FAR, began, ending="unheard")])
     await until(lambda: len(posted) > 2)
     assert len(posted) == 3 and "no longer heard, and may still be spoofed" in posted[2]["text"]
+
+
+async def test_a_page_links_to_the_console_on_the_machine_that_sent_it(served):
+    rig, url, posted = served
+    ports = {"a": 8001, "b": 8002}
+    gateways = [NodeSpec(f"gateway-{m}", Role.GATEWAY, p, m, {"api": p}) for m, p in ports.items()]
+    nodes = [*rig.layout.nodes, *gateways]
+    await rig.edit(Change(layout=replace(rig.layout, version=2, nodes=nodes)))
+    await add(rig, Webhook(url, SECRET, format="slack"))
+    rig.dispatcher.cancel()
+    await rig.start_dispatcher("b")
+    spoof = now_change(99, "opened", FAR, int(time.time()))
+    await rig.shards[0].say(changes=[spoof])
+    await until(lambda: posted)
+    assert posted[0]["text"].endswith(f"\nhttp://127.0.0.1:8002/#incident={spoof.incident}")
 
 
 @pytest.mark.skipif(not ALERTMANAGER, reason="prometheus-alertmanager is not installed")
