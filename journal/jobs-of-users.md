@@ -39,6 +39,16 @@ The first version sampled the middle of each 4 km step. A test's descent to the 
 Spells are rows in each gateway's index. Each finished hour also has a digest, in columns, which is made again if one of its spells changes. `python -m benchmarks.spell_search`, on a busy machine, adds up 300,000 spells over 30 days
 by 288 FIRs in 0.42 s, and one operator's 7,573 in 0.07 s. For comparison, a page of 5,000 plain spells takes 0.17 to 0.32 s, so the month would take 10 s or more from those. The index grew from 400 to 522 MB, with the places that the benchmark now gives its spells.
 
+`bench peak` attacks far more aircraft than that: 180 a minute, or 8 million spells in 31 days. We made digests of both sizes directly, and added them up once each, under a profiler on a busy machine.
+Then we stopped sorting each group's flights, and tested each FIR only against its own strip of longitude.
+
+| CPU seconds, before; after | one operator of 40 | a worldwide one |
+| --- | --- | --- |
+| 10,000 spells a day | 0.10; 0.07 | 0.87; 0.47 |
+| 260,000 a day | 0.86; 0.62 | 21; 11 |
+
+So the 3 s hold up to about 2 million spells of one operator. Beyond that, each day's totals would have to be kept, and made again whenever airspace is loaded.
+
 The map of interference had two entries a minute, or 89,000 a month. The dispatcher now also saves each day's total, in a ledger that is never trimmed. A flight counts in the one band of levels in which it entered a cell, so that bands add up.
 
 ## The public map

@@ -71,10 +71,13 @@ class Chart:
     ) -> dict[str, Array]:
         """Returns, by id, the rows of the places that are in each FIR."""
         firs = [row for row, part in enumerate(self._parts) if part.kind == "fir"]
-        inside = {
-            self._parts[own[0]].id: np.flatnonzero(self._inside(own, lat, lon, altitude_ft))
-            for own in self._by_key(operator, firs)
-        }
+        order, inside = lon.argsort(), {}
+        lat, lon, altitude_ft = lat[order], lon[order], altitude_ft[order]
+        for own in self._by_key(operator, firs):
+            west, _, east, _ = shapely.total_bounds([self._shapes[row] for row in own])
+            strip = slice(lon.searchsorted(west), lon.searchsorted(east, "right"))
+            is_inside = self._inside(own, lat[strip], lon[strip], altitude_ft[strip])
+            inside[self._parts[own[0]].id] = np.sort(order[strip][is_inside])
         return {name: rows for name, rows in inside.items() if len(rows)}
 
     def features(self, operator: str, region: Array) -> list[dict[str, Any]]:

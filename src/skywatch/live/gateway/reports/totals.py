@@ -33,12 +33,12 @@ def totals(
     days = range(int(since // DAY_S), int(-(-until // DAY_S)))
     day = (rows["since"] // DAY_S).astype(int) - days.start
     flight = _numbered(_numbered(rows["callsign"].view("u8")) << 33 | day << 24 | rows["aircraft"])
-    minutes = rows["lasted_s"] / 60.0
+    minutes, one_spell = rows["lasted_s"] / 60.0, np.empty(len(rows), int)
 
     def added(name: str, own: Array) -> dict[str, Any]:
-        firsts = own[np.unique(flight[own], return_index=True)[1]]
+        one_spell[flight[own]] = own  # any one stands for its flight
         daily = {
-            "flights": np.bincount(day[firsts], None, len(days)),
+            "flights": np.bincount(day[own[one_spell[flight[own]] == own]], None, len(days)),
             "spells": np.bincount(day[own], None, len(days)),
             "minutes": np.bincount(day[own], minutes[own], len(days)).round(1),
         }
