@@ -104,6 +104,18 @@ async def test_gateways_that_all_say_they_have_stalled_do_not_set_it_circling(ri
     assert stays == [3, 7, 0]
 
 
+def test_its_rest_between_tries_grows_with_an_outage_and_ends_with_it(monkeypatch):
+    def rest_s(at, stalled):
+        monkeypatch.setattr(statuses, "monotonic", lambda: at)
+        stalls.should_leave(stalled)
+        return stalls.rest_s()
+
+    monkeypatch.setattr(statuses, "monotonic", lambda: 0.0)
+    stalls = statuses.Stalls()
+    signs = (50, False), (51, True), (60, True), (650, True), (651, False), (652, True)
+    assert [rest_s(*each) for each in signs] == pytest.approx([0, 0.1, 1, 2, 0, 0.1])
+
+
 def drop(gateway):
     for connection in gateway.server.runner.server.connections:
         connection.transport.abort()

@@ -289,7 +289,7 @@ class Client:
                 self._note(cursor, reason)
                 yield Event("disconnected", cursor.last, msgspec.json.encode(reason))
                 if attempt % len(self._urls) == 0:
-                    await asyncio.sleep(RETRY_S)
+                    await asyncio.sleep(max(RETRY_S, stalls.rest_s()))
 
     async def _until_stalled(
         self, response: aiohttp.ClientResponse, cursor: _Cursor, stalls: Stalls

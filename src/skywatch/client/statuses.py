@@ -12,6 +12,7 @@ LATE_S = 2.0
 _DRIFT = 0.002  # of the cluster's clock from ours, at most
 _STATUS_DRIFT_S = 1e-4  # of two clocks between statuses, at most
 _FIRST_PATIENCE, _RECOVERED_STATUSES = 2, 40
+_RESTING_SHARE, _LONGEST_REST_S = 0.1, 2.0
 
 
 class Dating:
@@ -57,12 +58,17 @@ class Stalls:
 
     def __init__(self) -> None:
         self._stalled = self._healthy = 0
-        self._patience = _FIRST_PATIENCE
+        self._patience, self._served_at = _FIRST_PATIENCE, monotonic()
+
+    def rest_s(self) -> float:
+        """Before all are tried again. It grows with the outage, since a try costs a handshake."""
+        return min(_RESTING_SHARE * (monotonic() - self._served_at), _LONGEST_REST_S)
 
     def should_leave(self, stalled: bool) -> bool:
         """Call this for each status, of which there are two to five a second."""
         self._stalled = self._stalled + 1 if stalled else 0
         self._healthy = 0 if stalled else self._healthy + 1
+        self._served_at = self._served_at if stalled else monotonic()
         if self._healthy >= _RECOVERED_STATUSES:
             self._patience = _FIRST_PATIENCE
         if self._stalled <= self._patience:
