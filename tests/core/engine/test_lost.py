@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.engine.engine import Engine
-from skywatch.core.intake.records import BACKLOG, TICK_S, empty_batch
+from skywatch.core.intake.records import BACKLOG, TICK_S, empty_batch, joined
 from skywatch.live.ingest import stance
 from skywatch.live.ingest.recording.spares import LONG_WAIT_S
 from tests.core.engine.stage import T0, Stage, cruise
@@ -18,7 +18,6 @@ def test_lost_comes_at_once_after_a_verdict_on_an_aircraft_that_has_long_been_un
     assert max(each.issued for each in outcomes if len(each.lost)) == T0 + 30
 
 
-@pytest.mark.xfail(reason="lost-waits-for-thawed-copies", strict=True, raises=AssertionError)
 def test_and_at_once_after_those_copies_though_a_paused_nodes_later_ones_came_first():
     stage, engine = Stage().fly(0, 12), Engine()
     *prompt, (_, stalled) = [each for each in stage.batches() if len(each[1].receptions)]
@@ -30,6 +29,39 @@ def test_and_at_once_after_those_copies_though_a_paused_nodes_later_ones_came_fi
     later = [(T0 + n / 10, came.get(n, empty_batch())) for n in range(120, 450)]
     outcomes = [engine.tick(batch, stage.model, now, now)[0] for now, batch in prompt + later]
     assert max(each.issued for each in outcomes if len(each.lost)) <= T0 + 34
+
+
+def lost_after(stage, held):
+    """When `lost` is told, if this receiver's copies from 10 s on wait in a log until 34 s."""
+    engine, waiting, told = Engine(), [], []
+    for now, batch in stage.batches():
+        rows = batch.receptions
+        waits = (rows["receiver"] == held) & (rows["server_time"] > T0 + 10)
+        waiting.append(batch._replace(receptions=rows[waits]))
+        given = [batch._replace(receptions=rows[~waits]), *waiting * int(now == T0 + 34)]
+        held_from = T0 + 10 if now <= T0 + 34 else now
+        outcome, _ = engine.tick(joined(given), stage.model, now, now, held_from=held_from)
+        told += [now - T0] * len(outcome.lost)
+    return told
+
+
+def thawing(until_s, **how):
+    """A paused node reads two receivers' copies from 10 s on at 30 s."""
+    stage = Stage().fly(0, 10, **how)
+    for t in np.arange(10, until_s, 0.5):
+        stage.send(t, cruise(t), cruise(t), [0, 1], late_s=30 - t, flags=BACKLOG, **how)
+    return stage
+
+
+@pytest.mark.parametrize("until_s", [14, 16], ids=["the same messages", "later ones too"])
+def test_so_it_does_if_the_paused_node_brought_many(until_s):
+    told = lost_after(thawing(14).fly(10, until_s, by=[2]), held=2)
+    assert told == pytest.approx([20.4, 34], abs=0.2)
+
+
+def test_but_not_if_only_the_paused_node_heard_the_last_message():
+    told = lost_after(thawing(14).fly(10, 13, by=[2]), held=2)
+    assert told == pytest.approx([20.4, 40.9], abs=0.2)
 
 
 def test_a_copy_that_came_in_time_prevents_lost_though_it_waited_for_a_receipt():

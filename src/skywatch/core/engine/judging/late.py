@@ -45,7 +45,8 @@ def issue_late(
     verdict = verdicts.begin(message, sky.copies, kind, resolution_km, out)
     aircraft.late_verdicts += 1
     if not outvoted:
-        aircraft.last_heard = max(aircraft.last_heard, min(claim.time, message.first_seen))
+        aircraft.late_heard = max(aircraft.late_heard, min(claim.time, message.first_seen))
+        aircraft.last_heard = max(aircraft.last_heard, aircraft.late_heard)
     verdict.late, verdict.late_number, verdict.outvoted = True, aircraft.late_verdicts, outvoted
     verdict.seq = after_seq
     verdicts.finish_aside(aircraft, message, verdict, sky.copies, tick.sites)

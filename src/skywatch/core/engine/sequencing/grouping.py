@@ -33,6 +33,7 @@ _NO_LEVEL = 255  # as well as 0
 _DOUBLE_S = 0.35  # no transponder sends again so soon
 
 _SLIGHT_S = 0.05  # a message in line with three witnesses needs no visit for less
+_HELD_S = 1.0  # `lost` has this much to spare
 
 
 @kernel
@@ -61,6 +62,9 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
         sent, spread_s = dating.sent_at(reception, feeds)
         arrival, aircraft = dating.Arrival(reception, sent, spread_s), sky.aircraft[slots[row]]
         footing = Footing.ZEROED.value if dating.is_zeroed(arrival, feeds) else footing
+        if _was_heard_sooner(aircraft, arrival):
+            aircraft.last_heard = max(reception.server_time, aircraft.late_heard)
+            sky.due[slots[row]] = 0.0
         index, own = plain_match(aircraft, sky, arrival, tick)
         if own != NONE or reception.flags >= TURN:
             _note_level(sky, aircraft.newest if index == NONE else index, reception, feeds)
@@ -159,3 +163,11 @@ def _note_further_copy(aircraft: Aircraft, arrival: dating.Arrival, time: float)
     """Of a message sent at `time`. If it seems later, it may be of a repeat that nothing shows."""
     if arrival.sent > time + SAME_S and arrival.spread_s < UNKNOWN_AGE_S:
         aircraft.last_copied = max(aircraft.last_copied, arrival.reception.server_time)
+
+
+@inner
+def _was_heard_sooner(aircraft: Aircraft, arrival: dating.Arrival) -> bool:
+    """Whether a log has held this copy of its last message, or a later one, while slower came."""
+    sooner = arrival.reception.server_time < aircraft.last_heard - _HELD_S
+    dated = arrival.spread_s < UNKNOWN_AGE_S
+    return bool(sooner and dated and arrival.sent > aircraft.last_time - SAME_S)

@@ -264,6 +264,7 @@ class Aircraft(Row):
     generations: Seldom[UInt32]
     late_verdicts: Seldom[UInt32]
     votes: Seldom[Annotated[Rows[Vote], 6]]
+    late_heard: Seldom[Float64]  # when the last message that got a late verdict was sent
     recurred_at: Seldom[Float64]  # when it was last shown to return to old bytes
     belated_until: Seldom[Float64]  # the last arrival of one that may be well after its time
     marked_by: Seldom[Annotated[Rows[Float64], 6]]  # when each part of the ring was last filled
