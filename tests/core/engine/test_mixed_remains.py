@@ -53,6 +53,8 @@ SCENES = {
     "a first level from short queues": draw(70667),
     "a step back that makes the next beat seem an echo": draw(80452),
     "a slow flight on a slower path": draw(80329),
+    "equal bytes either side of a loop's start": draw(90107),
+    "the same, in another sky": draw(90244),
 }
 
 

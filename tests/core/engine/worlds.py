@@ -80,15 +80,13 @@ def replaying(world, lap):
 def _as_claimed(world, bodies):
     """Gives the frames from 30 s on their messages' new bytes, in place of these."""
     messages, frames, begun = world.messages, world.frames, world.messages["time"] > START + 30
-    originals = zip(messages["head"].tolist(), bodies.tolist(), strict=True)
-    rows = {(head << 56 | body).to_bytes(11): row for row, (head, body) in enumerate(originals)}
-    for row, (head, body) in enumerate(
-        zip(messages["head"].tolist(), bodies.tolist(), strict=True)
-    ):
-        if begun[
-            row
-        ]:  # frames cannot tell two sendings apart, so both get the last one's new bytes
-            messages["body"][row] = messages["body"][rows[(head << 56 | body).to_bytes(11)]]
+    pairs = zip(messages["head"].tolist(), bodies.tolist(), strict=True)
+    originals = [(head << 56 | body).to_bytes(11) for head, body in pairs]
+    rows = {each: row for row, each in enumerate(originals)}
+    # Frames cannot tell two sendings apart, so both get the last one's new bytes, or neither does.
+    lasts = np.array([rows[each] for each in originals])
+    messages["body"][lasts[~begun]] = bodies[~begun]
+    messages["body"] = messages["body"][lasts]
     signed = functools.cache(lambda head, body: list(with_parity((head << 56 | body).to_bytes(11))))
     for data in frames["data"][frames["server_time"].searchsorted(START + 30) :]:
         row = rows.get(data[:11].tobytes())
