@@ -18,10 +18,8 @@ One file for each: how it showed, its cause, and what was tried.
 - [honest-drifts-alerted](honest-drifts-alerted.md): Honest aircraft are alerted as drifting, where clocks are cheap or hearers few
 - [interrupted-moves-lock-gate](interrupted-moves-lock-gate.md): A move that is interrupted twice can leave the gate shut with every node up
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
-- [long-cut-judges-twice](long-cut-judges-twice.md): After a cut of ten minutes, some of its messages get a second, late verdict
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record some of both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
-- [lost-waits-for-thawed-copies](lost-waits-for-thawed-copies.md): After an outage with a paused node, `lost` can come after a status that says all is on time
 - [mixed-faults-remain](mixed-faults-remain.md): Worlds of mixed faults still break a promise now and then
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
@@ -305,6 +303,7 @@ For each, a test stages two worlds that give the same bytes.
 - [locate-stops-last-scorer](locate-stops-last-scorer.md): `machines locate` stopped a shard's only live scorer
 - [lone-frozen-backlog-unjudged](lone-frozen-backlog-unjudged.md): A frozen aircraft's backlog got no verdicts if its hearers heard no other
 - [lone-stamp-loses-queue](lone-stamp-loses-queue.md): A timestamp that is too high can cost a queued feed part of its lag
+- [long-cut-judges-twice](long-cut-judges-twice.md): After a cut of ten minutes, some of its messages got a second, late verdict
 - [long-entry-extra-verdict](long-entry-extra-verdict.md): A long entry of a reception log gave a repeat three verdicts
 - [long-lines-stop-clients](long-lines-stop-clients.md): A client with the usual limit on a line could not resume the verdict stream
 - [long-spool-taken-for-flood](long-spool-taken-for-flood.md): A long spool that was dated before its feed's last frame was taken for a flood
@@ -317,6 +316,7 @@ For each, a test stages two worlds that give the same bytes.
 - [lost-early-after-upgrade](lost-early-after-upgrade.md): `lost` came early after an upgrade
 - [lost-segment-stops-backups](lost-segment-stops-backups.md): One lost archive file stopped every backup and removal for good
 - [lost-waits-for-settling](lost-waits-for-settling.md): `lost` waits for a backlog's message to settle
+- [lost-waits-for-thawed-copies](lost-waits-for-thawed-copies.md): After an outage with a paused node, `lost` could come after a status that said all was on time
 - [lost-wrong-or-missing](lost-wrong-or-missing.md): `lost` came for an aircraft that was heard, and late verdicts left out its incident
 - [low-claim-tracks-mirror-image](low-claim-tracks-mirror-image.md): A false low altitude put a track on its mirror image
 - [machines-outage-hides-spoof](machines-outage-hides-spoof.md): A spoof that came and went while two machines were down was never alerted

@@ -1,21 +1,19 @@
 # After a cut of ten minutes, some of its messages get a second, late verdict
 
-**Open.** The manual states it as a limit, but the target allows no doubled verdict through such a cut.
+**Cured** for copies that are up to half an hour late: the engine [forgets nothing while a log is held](../remembering-through-a-cut.md). The interface allows a late verdict after that.
 
 In the whole `world` at 070f97ff (seed 60004), 57,171 of the 220,000 timed messages that were sent during the cut got a second verdict. At c794dec1 there were 2,270.
 Every one was a late `insufficient_coverage` with no `seq`, and came 607 to 1,047 s after its message. The first verdicts were right, and no incident came of it.
 At 8881da6d (seed 60005) there were 108, all from the cut's first 70 s, and 608 to 622 s late. Backlogs were then recorded in 270 s, so the rest came within ten minutes.
 
-The engine remembers a message for ten minutes. A returned ingest node sends its backlog oldest first, so after a cut of that length every copy is older.
+The engine remembered a message for ten minutes. A returned ingest node sends its backlog oldest first, so after a cut of that length every copy is older.
 It drops the copies for which it has a survivor's receipt, but one that reaches the engine is enough, and a message has 19 to 300.
 
 We did not keep the receptions of those runs, so their cause is not traced. The causes that we found afterwards are below. One is that a copy which was read before the recorded one is [kept on purpose](../spares.md#after-a-cut).
 
-Not tried: giving no verdict to a copy that is too old to be recognised, if another node recorded its receiver at that time; or remembering messages for as long as any log is held back.
+Tests: tests/core/engine/test_long_cuts.py.
 
-Test, expected to fail: `test_copies_that_waited_out_a_cut_of_ten_minutes_get_no_verdict_of_their_own`, in tests/core/engine/test_open_bugs.py.
-
-## What ingest now keeps
+## What ingest tried first
 
 We found five ways by which a second copy reached the log that late, by reading and in a simulated cut of 670 s. Their shares in that run are not known, and the whole has not been run since these cures.
 

@@ -4,8 +4,6 @@ import pytest
 
 from benchmarks import unkind
 from tests.core.engine.mixtures import WRONG, count, draw
-from tests.core.engine.stage import Stage, late
-from tests.core.engine.test_late import hold
 from tests.core.engine.test_recurrence import heard_again, looping
 from tests.core.engine.test_sick_clocks import assert_inside
 from tests.core.engine.test_time_basis import queued, told
@@ -25,12 +23,6 @@ def test_with_no_counters_a_first_lap_that_only_a_new_hearer_brings_gets_a_verdi
 @pytest.mark.parametrize("seed", [80153, 90047])
 def test_slow_feeds_give_repeated_bytes_no_verdict_too_many_or_too_few(seed):
     assert not any(count(draw(seed), WRONG).values())
-
-
-@is_open("long-cut-judges-twice")
-def test_copies_that_waited_out_a_cut_of_ten_minutes_get_no_verdict_of_their_own():
-    stage = Stage().fly(0, 700, by=range(3, 8))
-    assert not late(hold(stage, 0, 30, 690).run())
 
 
 @is_open("radios-pause-alike")

@@ -77,6 +77,7 @@ class Engine:
         All that arrived before `held_from` has been given, and a stalled log may hold the rest.
         """
         self._use(model)
+        self._roster.age(now, held_from)
         receptions, slots = by_aircraft(batch.receptions, self._roster)
         self._now, batch = now, batch._replace(receptions=receptions)
         self.listening.update(batch.uptimes, len(model.clocks))
@@ -119,7 +120,8 @@ class Engine:
         return self._roster.open_messages
 
     def snapshot(self) -> Snapshot:
-        taken = snapshots.take(self._roster, ENGINE_VERSION, self.listening.spans, self._now)
+        aging = self._roster.sky.aging[0]
+        taken = snapshots.take(self._roster, ENGINE_VERSION, self.listening.spans, aging)
         followed, pursued = self._tracker.followed, self._tracker.pursuits.table
         return taken._replace(
             followed=followed.current(self._now), pursued=pursued.current(self._now)
@@ -202,7 +204,7 @@ class Engine:
         while (done := group(roster.sky, receptions, slots, done, tick, self._work)) < count:
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
             if roster.sky.spare_memos[0] < MOST_AT_ONCE:
-                roster.sweep_memos(tick.now)
+                roster.sweep_memos(roster.sky.aging[0])
         self._backlogs.note(roster.sky, receptions, slots, tick.now)  # as they are now dated
 
     def _visit(self, due: Array, tick: Tick) -> None:

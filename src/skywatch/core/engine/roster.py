@@ -13,6 +13,7 @@ from skywatch.core.engine.departed import Departed
 from skywatch.core.engine.judging.incidents import LEAST_OFFSET_KM
 from skywatch.core.engine.judging.records import AIRCRAFT, TRACK, Sky
 from skywatch.core.engine.sequencing import pools
+from skywatch.core.engine.sequencing.history.aging import aging_at
 from skywatch.core.engine.sequencing.history.pages import FEWEST_ENTRIES, PAGE
 from skywatch.core.engine.sequencing.identity import memos
 from skywatch.core.engine.sequencing.records import GONE, MESSAGE, NONE, ROUTE
@@ -48,6 +49,7 @@ class Roster:
             spare_copies=pools.no_spare_copies(),
             memos=table,
             spare_memos=spare_memos,
+            aging=np.zeros(1),
         )
         self._index = np.full(1, NONE, _ENTRY)  # open addressing
         self._present = 0
@@ -113,6 +115,11 @@ class Roster:
             more = copy_rows + len(sky.copies)
             copies, tags = _extended(sky.copies, more), _extended(sky.tags, more)
             self.sky = self.sky._replace(copies=copies, tags=tags)
+
+    def age(self, now: float, held_from: float) -> None:
+        before, self.sky.aging[0] = self.sky.aging[0], aging_at(now, held_from)
+        if self.sky.aging[0] < before:  # lapsed memos would come back, which no snapshot has
+            self.sweep_memos(before)
 
     def sweep_memos(self, now: float, *more: Array) -> None:
         """Drop those that have lapsed, add these, and make room."""

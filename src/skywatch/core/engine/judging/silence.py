@@ -4,7 +4,7 @@
 | --- | --- |
 | 10 s | its standing: operators are sent `lost` |
 | 3 minutes | its tracks |
-| 10 minutes | its slot and its history, and keeps only its next `seq` |
+| 10 minutes | its slot and its history, unless a log is held, and keeps only its next `seq` |
 | 30 minutes | its incident, which keeps the slot until then, as does a second look |
 """
 
@@ -26,7 +26,7 @@ ON_ITS_WAY_S: Final = 0.8
 may have waited for another node's receipt, or its log may have been passed over."""
 
 _TRACKS_KEPT_S = 180.0
-_AWAITS_LOOK_S = 60.0  # at a time
+_AWAITS_S = 60.0  # at a time, for a second look or a held log
 
 
 @inner
@@ -64,7 +64,7 @@ def mind(sky: Sky, slot: int, now: float, work: Work, out: Output) -> float:
     remembered_until = max(aircraft.last_judged + chains.KEPT_S, aircraft.registered_until)
     if now < remembered_until:
         return remembered_until
-    if aircraft.arrears.owed_at:
-        return now + _AWAITS_LOOK_S
+    if aircraft.arrears.owed_at or sky.aging[0] < remembered_until:
+        return now + _AWAITS_S
     chains.forget(sky, aircraft)
     return GONE

@@ -40,6 +40,7 @@ class SkyOf(NamedTuple, Generic[_Aircraft_co, _Track_co]):
     spare_copies: Array  # free blocks
     memos: Rows[Memo]  # a hash table
     spare_memos: Array  # how many more it may take
+    aging: Array  # one number: the time by which it forgets. See `history.aging`.
 
 
 Sky: TypeAlias = SkyOf[Aircraft, Track]

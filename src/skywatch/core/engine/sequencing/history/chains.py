@@ -77,7 +77,7 @@ def remember(
         sky.pages[index].older, aircraft.pages[chain] = newest, index
         sky.pages[index].serial = aircraft.pages_begun = aircraft.pages_begun + 1
         trusted = chain != DOUBTFUL and aircraft.corroborated
-        _trim(sky, index, now - KEPT_S, _MOST_PAGES if trusted else _MOST_DOUBTFUL_PAGES)
+        _trim(sky, index, sky.aging[0] - KEPT_S, _MOST_PAGES if trusted else _MOST_DOUBTFUL_PAGES)
     page = sky.pages[aircraft.pages[chain]]
     paging.write(page, cursor, entry)
     page.written = aircraft.last_judged = now

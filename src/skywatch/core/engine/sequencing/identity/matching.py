@@ -55,7 +55,7 @@ def match(aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick, work: Work
     """For a copy with no `plain_match`: its open message, which may be a new one, or SURPLUS."""
     reception = arrival.reception
     register = registers.register_of(sky, reception, tick.now)
-    if tick.now >= aircraft.registered_until or not registers.get(register, registers.SENDINGS):
+    if sky.aging[0] >= aircraft.registered_until or not registers.get(register, registers.SENDINGS):
         index = _open_with_bytes(aircraft, sky.messages, reception)
         if index != NONE:
             repeats.begin_with_open(register, sky.messages[index], sky.copies)

@@ -35,20 +35,20 @@ class Register(NamedTuple):
     head: int
     hashed: int
     now: float
+    aging: float
 
 
 @inner
 def register_of(sky: Sky, reception: Record, now: float) -> Register:
     head = int(np.int64(reception.head))
     hashed = memos.under(key_of(reception.head, reception.body), head & 0xFFFFFF)
-    return Register(sky.memos, sky.spare_memos, head, hashed, now)
+    return Register(sky.memos, sky.spare_memos, head, hashed, now, sky.aging[0])
 
 
 @inner
 def get(register: Register, name: int) -> int:
-    return memos.read(
-        register.table, register.head, memos.under(register.hashed, name), register.now
-    )
+    hashed = memos.under(register.hashed, name)
+    return memos.read(register.table, register.head, hashed, register.aging)
 
 
 @inner
