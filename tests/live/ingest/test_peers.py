@@ -83,6 +83,25 @@ def test_no_node_waits_for_a_receiver_that_has_fed_two_machines_since_the_last_c
     assert not network._peers[0].is_parting
 
 
+def test_nor_for_one_that_was_switched_off_at_the_change_and_is_seen_here_first():
+    network = Network([(7, 0), (7, 1)], spooling=())
+    network.run(10, silent=[2])
+    network.places.clear()
+    network.run(20)
+    network.places.append([7, 0])
+    network.run(2)
+    assert not network._peers[0].is_parting
+
+
+def test_one_whose_own_redial_brings_both_connections_here_raises_the_alarm_and_no_more():
+    network = Network([(7, 0), (7, 1)], stubborn=True)
+    network.run(10, silent=[2])
+    network.run(20)
+    network.places[1][1] = 0
+    network.run(2)
+    assert not network._peers[0].is_parting and network._peers[0].pairs.unparted == 1
+
+
 @pytest.mark.parametrize(("stubborn", "seconds"), [(False, 3), (True, 15)])
 def test_a_node_is_not_ready_while_it_alone_has_a_receiver_that_feeds_twice(stubborn, seconds):
     network = Network([(7, 0), (7, 0)], stubborn=stubborn)

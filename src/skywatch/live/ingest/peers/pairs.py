@@ -7,7 +7,7 @@ from typing import Final
 
 import numpy as np
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, kernel
 
 PARTED_REPORTS: Final = 15
 """Of sending, after a change of nodes. By then even a slow feeder has dialled again."""
@@ -24,8 +24,10 @@ _PAIR = np.dtype(
         ("twice", "i8"),  # reports running with two connections; never reset from _TWICE_REPORTS on
         ("wait", "i8"),  # reports with two connections here, until they are asked to part
         ("apart", "i8"),  # reports that showed it on two machines
-        ("sending", "i8"),  # reports since the change of nodes in which it was, or all it needs
-    ]
+        ("sending", "i8"),  # reports since the change of nodes in which it was
+        ("cleared", "?"),  # that change is not why it feeds only here, if it does
+    ],
+    align=True,
 )
 
 
@@ -44,27 +46,13 @@ class Pairs:
         `sending` lists those that are sending to this node, and `doubled` twice to this machine.
         """
         size = max(len(here), len(elsewhere), len(self._pairs), int(sending.max(initial=0)) + 1)
-        here, elsewhere = (np.pad(each, (0, size - len(each))) for each in (here, elsewhere))
-        pairs = self._pairs = np.append(self._pairs, np.zeros(size - len(self._pairs), _PAIR))
-        goes_on = (here + elsewhere > 1) | (pairs["twice"] >= _TWICE_REPORTS)
-        pairs["twice"] = (pairs["twice"] + 1) * goes_on
-        pairs["wait"][pairs["twice"] < 2] = _ASKING_REPORTS
-        pairs["wait"][(here == 1) & (elsewhere > 0)] = _FIRST_ASKING_REPORTS
-        pairs["wait"] -= here > 1
-        pairs["apart"] += (here > 0) + elsewhere > 1
-        pairs["sending"] *= since_change > 0
-        pairs["sending"][sending] += 1
-        if since_change >= _TWICE_REPORTS:  # whatever befalls these later is not the change's doing
-            pairs["sending"][(here > 0) & (elsewhere > 0)] = PARTED_REPORTS
-        exposed = (here > 0) & (elsewhere == 0) & (pairs["twice"] >= _TWICE_REPORTS)
-        together = exposed & (here > 1)
-        can_part = together & (pairs["apart"] >= _TWICE_REPORTS)
-        awaited = exposed & ((pairs["sending"] < PARTED_REPORTS) | can_part)
-        awaited &= since_change < LONGEST_PARTING_REPORTS
-        is_new = (here > 1) & (elsewhere == 0) & (pairs["twice"] <= PARTED_REPORTS)
-        awaited |= is_new & np.isin(np.arange(size), doubled)  # until it parts, or raises the alarm
-        self.exposed, self.parting = bool(exposed.any()), bool(awaited.any())
-        self.unparted = int(np.sum(together & ~awaited & (pairs["twice"] > PARTED_REPORTS)))
+        if size > len(self._pairs):
+            self._pairs = np.append(self._pairs, np.zeros(size - len(self._pairs), _PAIR))
+        signs = np.zeros((4, size), np.int64)
+        signs[0, : len(here)], signs[1, : len(elsewhere)] = here, elsewhere
+        signs[2, sending] = signs[3, doubled[doubled < size]] = 1
+        exposed, awaited, self.unparted = _follow(self._pairs, *signs, since_change)
+        self.exposed, self.parting = exposed > 0, awaited > 0
 
     def put_off(self, receivers: Array) -> None:
         """Those with a new connection, which lacks what the older has yet to bring."""
@@ -79,3 +67,35 @@ class Pairs:
         due = np.asarray(receivers[self._pairs["wait"][receivers] <= 0])
         self._pairs["wait"][due] = _ASKING_REPORTS
         return due
+
+
+@kernel
+def _follow(
+    pairs: Array, heres: Array, elsewheres: Array, sending: Array, doubled: Array, since_change: int
+) -> tuple[int, int, int]:
+    """Returns how many are exposed, awaited and unparted."""
+    exposed = awaited = unparted = 0
+    for row, pair in enumerate(pairs):
+        here, elsewhere, was_twice = heres[row], elsewheres[row], pair.twice >= _TWICE_REPORTS
+        pair.twice = (pair.twice + 1) * ((here + elsewhere > 1) | was_twice)
+        if pair.twice < 2:
+            pair.wait = _ASKING_REPORTS
+        if here == 1 and elsewhere:
+            pair.wait = _FIRST_ASKING_REPORTS
+        pair.wait -= here > 1
+        pair.apart += (here > 0) + elsewhere > 1
+        pair.sending = pair.sending * (since_change > 0) + sending[row]
+        # One that was switched off comes back here a report or two before the other node says so.
+        pair.cleared |= (elsewhere > 0) | (was_twice & (here == 0))
+        pair.cleared &= since_change >= _TWICE_REPORTS
+        if elsewhere or not here:
+            continue
+        is_exposed, can_part = pair.twice >= _TWICE_REPORTS, pair.apart >= _TWICE_REPORTS
+        is_stranded = is_exposed and not pair.cleared and since_change < LONGEST_PARTING_REPORTS
+        is_awaited = is_stranded and (pair.sending < PARTED_REPORTS or (here > 1 and can_part))
+        if here > 1 and pair.twice <= PARTED_REPORTS:
+            is_awaited |= doubled[row] > 0  # until it parts, or raises the alarm
+        elif here > 1:
+            unparted += not is_awaited
+        exposed, awaited = exposed + is_exposed, awaited + is_awaited
+    return exposed, awaited, unparted
