@@ -14,6 +14,7 @@ from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.supervision import timekeeper
 from skywatch.cluster.supervision.survey import alarms_of
+from skywatch.cluster.supervision.time_bound import TimeBound
 from skywatch.testbed.storage.waiting import background, until
 
 
@@ -47,14 +48,16 @@ class Others:
     """Machines whose wall and cluster clocks lead ours by these amounts."""
 
     def __init__(self, **leads):
-        self.leads, self.asked = leads, 0
+        self.leads, self.asked, self.bounds = leads, 0, {}
 
     async def ask_machine(self, machine, _path, _kind):
         self.asked += 1
         if machine.name not in self.leads:
             return None
         wall, cluster = self.leads[machine.name]
-        return Clocks(time.time() + wall, cluster and time.time() + cluster)
+        return Clocks(
+            time.time() + wall, cluster and time.time() + cluster, self.bounds.get(machine.name)
+        )
 
 
 def keeper_among(folder, others):
@@ -230,3 +233,37 @@ async def test_logs_that_are_ahead_of_every_clock_keep_their_order_and_raise_an_
         skew_s = -lead_s(keeper)
     assert skew_s == pytest.approx(-86_400, abs=5)
     assert [*alarms_of(MachineStatus(name="a", clock_skew_s=skew_s))]
+
+
+@pytest.mark.parametrize(
+    ("walls", "bounds", "starts"),
+    [
+        ([0, 0], [-30, -30, -9000], True),
+        ([86_400, 0], [-30, -30, -30], True),  # one fast clock
+        ([0, 0], [-30, -30, 3600], False),  # the logs may be ahead, or all clocks are slow
+        ([0, 0], [-30, None, -30], False),  # an empty disk, an orderly stop or an older release
+        ([0], [-30, -30], False),  # the third may have run for longer
+        ([86_400, 86_400], [-30, -30, -30], False),  # disputed, if the logs bear that out
+        ([-1.7e9, -1.7e9], [-30, -30, -30], False),
+    ],
+)
+async def test_after_a_power_cut_time_starts_without_the_logs_only_if_they_cannot_matter(
+    tmp_path, walls, bounds, starts
+):
+    others = Others(**{name: (wall, None) for name, wall in zip("bc", walls, strict=False)})
+    own, *theirs = (bound and time.time() + bound for bound in bounds)
+    others.bounds = dict(zip("bc", theirs, strict=False))
+    (tmp_path / "run").mkdir()
+    (tmp_path / "run" / "time-bound").write_text(str(own))
+    keeper = keeper_among(tmp_path, others)
+    async with background(keeper.keep(lambda _folder: asyncio.Future())):
+        await until(lambda: others.asked > 10)
+        assert lead_s(keeper) == pytest.approx(0, abs=5) if starts else not keeper.read().cluster
+
+
+async def test_the_bound_is_ahead_of_cluster_time_and_gone_after_an_orderly_stop(tmp_path):
+    keeper = keeper_among(tmp_path, Others(b=(0, None), c=(0, None)))
+    async with keeping(keeper, reached=time.time() + 86_400):
+        await until(lambda: TimeBound(tmp_path).inherited)
+        assert TimeBound(tmp_path).inherited > time.time() + 86_400
+    assert TimeBound(tmp_path).inherited is None

@@ -71,6 +71,7 @@ class MachineStatus(msgspec.Struct, kw_only=True, omit_defaults=True):
 class Clocks(msgspec.Struct):
     wall: float
     cluster: float | None  # None until the machine has set it
+    bound: float | None = None  # that cluster time had not reached when its last run broke off
 
 
 class ClusterStatus(msgspec.Struct, kw_only=True):

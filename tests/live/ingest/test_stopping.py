@@ -7,7 +7,9 @@ import time
 import pyarrow.parquet as pq
 import pytest
 
+from skywatch.cluster.supervision.control import recorded_pids
 from tests.core.intake.streams import hello
+from tests.faults.fleet import Fleet
 from tests.live.ingest.test_full_disk import held
 from tests.live.ingest.test_node import messages
 from tests.support.cluster import Cluster, is_gone, uuid_of, wait_until, write_inputs
@@ -33,12 +35,13 @@ def test_a_second_sigterm_does_not_cut_the_farewell_short(tmp_path):
     assert pq.read_metadata(tmp_path / "export.parquet").num_rows == 10
 
 
-def test_a_node_that_restarts_with_no_storage_server_holds_for_its_feeders(tmp_path):
-    def can_feed(serials):
-        with contextlib.suppress(ConnectionError), socket.create_connection(address) as feeder:
-            feeder.sendall(hello(uuid_of("r0")) + messages(serials))
-            return True
+def can_feed(address, serials):
+    with contextlib.suppress(ConnectionError), socket.create_connection(address) as feeder:
+        feeder.sendall(hello(uuid_of("r0")) + messages(serials))
+        return True
 
+
+def test_a_node_that_restarts_with_no_storage_server_holds_for_its_feeders(tmp_path):
     servers = "storage-0", "storage-1", "storage-2"
     with Cluster.up(tmp_path / "cluster", *write_inputs(tmp_path), "--no-restart") as cluster:
         host, port = cluster.status()["feed"][0].rsplit(":", 1)
@@ -47,9 +50,32 @@ def test_a_node_that_restarts_with_no_storage_server_holds_for_its_feeders(tmp_p
         for run in range(2):
             cluster.kill("ingest-0")
             cluster.start("ingest-0")
-            wait_until(lambda run=run: can_feed(range(10 * run, 10 * run + 10)))
+            wait_until(lambda run=run: can_feed(address, range(10 * run, 10 * run + 10)))
             wait_until(lambda run=run: len(held(folder)) == 10 * run + 10)
         cluster.start(*servers)
         cluster.wait_ready()
         cluster.run("export", "receptions", "--out", tmp_path / "export.parquet")
     assert pq.read_metadata(tmp_path / "export.parquet").num_rows == 20
+
+
+def test_so_it_does_after_every_machine_has_crashed_at_once(tmp_path):
+    with Fleet.up(tmp_path / "fleet", *write_inputs(tmp_path)) as fleet:
+        host, port = fleet.status()["feed"][0].rsplit(":", 1)
+        machines = [fleet.ask_last(name) for name in fleet.founders]
+        pids = [node["pid"] for node in fleet.nodes()]
+        for machine in machines:
+            machine.stop(signal.SIGKILL)
+        wait_until(lambda: all(map(is_gone, pids)))
+        for number, machine in enumerate(machines):
+            machine.launch()
+            name, folder = f"storage-{number}", machine.folder
+            wait_until(lambda n=name, f=folder: recorded_pids(f).get(n) not in (None, *pids))
+            os.kill(recorded_pids(folder)[name], signal.SIGKILL)
+        wait_until(lambda: can_feed((host, int(port)), range(10)))
+        (folder,) = machines[0].folder.glob("*/ingest-0")
+        wait_until(lambda: len(held(folder)) == 10)
+        for number, machine in enumerate(machines):
+            machine.start(f"storage-{number}")
+        fleet.wait_ready()
+        fleet.run("export", "receptions", "--out", tmp_path / "export.parquet")
+    assert pq.read_metadata(tmp_path / "export.parquet").num_rows == 10

@@ -19,6 +19,7 @@ from skywatch.cluster.clock import Clock, uptime
 from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.health import Clocks
 from skywatch.cluster.supervision.peers import Supervisors
+from skywatch.cluster.supervision.time_bound import TimeBound
 
 EVERY_S: Final = 2.0
 EXCHANGES: Final = 5
@@ -60,6 +61,7 @@ class Timekeeper:
         self._peers = peers
         self._clock = Clock(config().folder)
         self._clock.unset()
+        self._bound = TimeBound(config().folder)
         self.problem: str | None = None  # why it waits for an administrator
         self._disputed_at = -math.inf
         self._last_trips_s: dict[str, float] = {}  # of the last reading of each machine
@@ -74,10 +76,16 @@ class Timekeeper:
         return offsets if self._stores else offsets[1:] or offsets
 
     def read(self) -> Clocks:
-        return Clocks(time.time(), self._clock.now() if self._clock.is_set else None)
+        cluster = self._clock.now() if self._clock.is_set else None
+        return Clocks(time.time(), cluster, self._bound.inherited)
 
     async def keep(self, in_logs: Callable[[Path], Awaitable[float]] = time_in_logs) -> None:
-        await self._set(in_logs)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._bound.keep_ahead_of(self._clock))
+            await self._set(in_logs)
+            await self._follow()
+
+    async def _follow(self) -> None:
         while True:
             offsets = await self._offsets()
             self._catch_up(offsets)
@@ -97,14 +105,28 @@ class Timekeeper:
                     return
                 reached = reached or asyncio.ensure_future(in_logs(self._config().folder))
                 has_company = len(offsets) > 1 or self._config().machine is None
-                if reached.done() and has_company and self._stores:
+                if has_company and self._stores:
                     walls = [uptime() + each.wall for each in offsets]
-                    self._start_unless_disputed(walls, reached.result())
+                    if reached.done():
+                        self._start_unless_disputed(walls, reached.result())
+                    else:
+                        self._start_if_logs_cannot_matter(walls, [each.bound for each in offsets])
                 await asyncio.sleep(_POLL_S)
         finally:
             self.problem = None
             if reached:
                 reached.cancel()
+
+    def _start_if_logs_cannot_matter(self, walls: list[float], bounds: list[float | None]) -> None:
+        """Storage may take a minute after a power cut, and ingest nodes take no feeders till then.
+
+        This starts only at the time that any logs within these bounds would lead to.
+        """
+        config, start = self._config(), statistics.median_low(walls)
+        all_answer = config.machine is None or len(walls) >= len(config.layout.servers)
+        is_past_logs = all(bound is not None and bound <= start for bound in bounds)
+        if all_answer and is_past_logs and start - min(walls) <= DISPUTE_S:
+            self._clock.adopt(start)
 
     def _start_unless_disputed(self, walls: list[float], reached: float) -> None:
         """One clock that stood still through a long stop reads like two that leapt in a short one.
@@ -140,11 +162,15 @@ class Timekeeper:
                 self._clock.adopt(uptime() + target)
 
     async def _offsets(self) -> list[Clocks]:
-        """The clocks of every machine that answers, this one's too, less this one's uptime."""
+        """The clocks of every machine that answers, this one's too, less this one's uptime.
+
+        Their bounds stay as they are.
+        """
         config = self._config()
         storing = (each for each in config.other_machines if each.name in config.layout.servers)
         answers = await asyncio.gather(*map(self._offset, storing))
-        return [Clocks(time.time() - uptime(), None), *filter(None, answers)]
+        own = Clocks(time.time() - uptime(), None, self._bound.inherited)
+        return [own, *filter(None, answers)]
 
     async def _offset(self, machine: Machine) -> Clocks | None:
         """From the quickest of a few exchanges: a slow one, as with a handshake, is lopsided."""
@@ -156,7 +182,8 @@ class Timekeeper:
                 break
             if (trip_s := uptime() - asked) < best_trip_s:
                 middle, best_trip_s = asked + trip_s / 2, trip_s
-                best = Clocks(clocks.wall - middle, clocks.cluster and clocks.cluster - middle)
+                cluster = clocks.cluster and clocks.cluster - middle
+                best = Clocks(clocks.wall - middle, cluster, clocks.bound)
             if best_trip_s < self._last_trips_s.get(machine.name, 0.0) + GOOD_ROUND_TRIP_S:
                 break
         self._last_trips_s[machine.name] = best_trip_s if best else 0.0
