@@ -356,6 +356,24 @@ def test_what_is_left_of_a_backlog_does_not_hold_up_the_sifting_of_the_rest(monk
     simulate(scenario, 0)
 
 
+def test_a_backlog_is_sifted_several_times_between_two_entries(monkeypatch):
+    """One sifting after each entry would take 80 s."""
+    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 1)
+    monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 40)
+
+    async def scenario(world):
+        crowd = Crowd(world, 110, 0.4)
+        crowd.delays_s = [0.0] * 3
+        await asyncio.sleep(5)
+        world.isolate("a")
+        await asyncio.sleep(120)
+        world.cuts.clear()
+        await asyncio.sleep(40)
+        assert crowd.recorders[0].backlog < 200 and crowd.copies().mean() < 1.05
+
+    simulate(scenario, 0)
+
+
 def test_no_live_copy_is_left_to_a_log_that_has_a_backlog(monkeypatch):
     """Shards may put that log off, while `partial` says that all the others heard is on time."""
     monkeypatch.setattr(recording, "OLD_RECEPTIONS", 8)

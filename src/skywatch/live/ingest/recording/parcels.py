@@ -35,7 +35,7 @@ HURRIED_RECEPTIONS: Final = 30_000
 OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry, at a `pace` of 1. They cost scorers more than live ones."""
 SIFTED_RECEPTIONS: Final = 400_000
-"""More of a backlog, after each entry. It takes about 40 ms."""
+"""More of a backlog, at a time. That takes about 40 ms, for which an entry may have to wait."""
 MOST_LEFT: Final = 3_000_000
 """Receptions (140 MB) that sifting has left, which stay in memory. Until then it goes on, however
 slowly the shards take them."""
@@ -263,6 +263,11 @@ class Parcels:
         return self.oldest < self.through - ANCIENT_S
 
     @property
+    def has_just_returned(self) -> bool:
+        """From a stall, so that some nodes may have yet to say that they owe it receipts."""
+        return self._ticks < self._stalled + KNOCKING_TICKS
+
+    @property
     def has_seen_log(self) -> bool:
         return self._unoffered is None
 
@@ -369,8 +374,7 @@ class Parcels:
         self._room = min(self._room, 0) + (
             earned if self.ticks_behind <= _PROMPT_TICKS else earned // 4
         )
-        has_returned = self._ticks < self._stalled + KNOCKING_TICKS
-        owed_from = 0.0 if has_returned and self.is_ancient else self.owed_from
+        owed_from = 0.0 if self.has_just_returned and self.is_ancient else self.owed_from
         for number, parcel in self._waiting.items():
             is_fresh, has_room = parcel.is_fresh(through), self._room > 0
             is_ripe = number < self._sifting_from and parcel.time < owed_from
@@ -410,11 +414,11 @@ class Parcels:
         self._ticks_held_back = (self._ticks_held_back + 1) * self.is_held_back
         self.ticks_behind = self.ticks_behind - ticks if self.is_entry_due else 0
 
-    def to_sift(self) -> dict[int, Parcel]:
+    def to_sift(self, *, is_first: bool) -> dict[int, Parcel]:
         """The next unsifted parcels, and again some of what is left of the others.
 
-        That is the first of it, for which receipts may have come since, and the last, in which a
-        run may have begun.
+        That is the last of it, in which a run may have begun. If this `is_first` since an entry,
+        so is the first of it, for which receipts may have come meanwhile.
         """
         self._sifting_from = math.inf
         if self.is_held_back or not self.spares.has_receipts:
@@ -422,7 +426,7 @@ class Parcels:
         old, chosen = self._old(), dict[int, Parcel]()
         left = [number for number, parcel in old.items() if parcel.sifted]
         room = SIFTED_RECEPTIONS * (sum(old[n].count for n in left) < MOST_LEFT)
-        again = SIFTED_RECEPTIONS // 2
+        again = SIFTED_RECEPTIONS // 2 * is_first
         for number, parcel in old.items():
             if parcel.time >= self.owed_from:
                 self._sifting_from = min([*chosen, number][-1 - _LONGEST_RUN :])

@@ -14,6 +14,7 @@ from skywatch.live.ingest.recording.parcels import PARTING_BYTES, Parcel, Parcel
 from skywatch.live.ingest.recording.spares import Lot
 
 _HELD_AT_ONCE = 8  # so that a slow disk syncs them together
+_SIFTINGS = 5  # after one entry, at most. They take about half of the time to the next.
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
 WAITING = Gauge("skywatch_receptions_waiting", "Receptions read and not yet committed")
@@ -77,9 +78,20 @@ class Recorder(Parcels):
             else:
                 await self._outlet.quiet(self.through)
             self.end_turn(ticks)
-            fetched = await self._fetch(self.to_sift())
+            await self._sift_until_entry_is_due()
+
+    async def _sift_until_entry_is_due(self) -> None:
+        for turn in range(1 if self.has_just_returned else _SIFTINGS):
+            chosen = self.to_sift(is_first=not turn)
+            is_last = all(parcel.sifted for parcel in chosen.values())
+            fetched = await self._fetch(chosen)
             if batches := {number: batch for number, batch in fetched.items() if batch}:
                 self.sift(batches)
+            if is_last or len(batches) < len(chosen):
+                return
+            await asyncio.sleep(0)
+            if self.is_entry_due:
+                return
 
     async def hold_while_slow(self) -> None:
         reserved = False
