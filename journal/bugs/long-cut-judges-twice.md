@@ -17,7 +17,7 @@ Tests: tests/core/engine/test_long_cuts.py.
 
 We found five ways by which a second copy reached the log that late, by reading and in a simulated cut of 670 s. Their shares in that run are not known, and the whole has not been run since these cures.
 
-| a copy was kept because | now |
+| a copy was kept because | the cure in c4e16224 and before |
 | --- | --- |
 | It was read a moment before the recorded one. One in a hundred would do, for a message with many copies. | After five minutes it is recorded for its time, and flagged so that it is not judged. A first cure, d16ef8d2, dropped it, which broke the promise that a reception keeps its first time. |
 | The survivor made no receipts for 2 s of copies that had waited in vain. The run's first doubled messages are from the cut's first seconds. | It leaves them out only while the other node keeps up. |
@@ -27,4 +27,6 @@ We found five ways by which a second copy reached the log that late, by reading 
 
 That simulation recorded 596 copies over ten minutes late with only the first three cures, and 4 with all five. Those came of kept receipts being out of order, and now there are none. Runs that a missing frame breaks are still kept, as are feeds with no counter, so the cure for those must be in the engine.
 
-Test: `test_after_a_long_cut_first_times_are_kept_and_no_second_copy_is_judged_ten_minutes_late` in tests/live/ingest/test_second_copies.py.
+The first and fourth cures went once the engine had its own. The other three stay, since each saves recorded copies.
+
+Test: `test_after_a_long_cut_first_times_are_kept` in tests/live/ingest/test_second_copies.py.

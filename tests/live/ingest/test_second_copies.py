@@ -147,7 +147,7 @@ class Crowd:
             recorder.spares.is_well = recorder.ticks_behind < 3 and not recorder.has_backlog
             recorder.spares.is_well &= not self.all_have_lagged
             through = time // TICK_S * TICK_S
-            recorder.owed_from = courier.owed_from(is_patient=recorder.is_ancient)
+            recorder.owed_from = courier.owed_from
             tick = Tick(through, self.every_s, through - TICK_S)
             batch, lots = recorder.spares.sift(batch, tick, NOBODY)
             recorder.add(batch, through, False, lots)
@@ -493,18 +493,14 @@ def test_a_backlog_keeps_the_copies_that_were_read_before_the_recorded_ones(late
     assert len(*spares_with_receipt(recorded).sift_backlog([own])) == kept
 
 
-@pytest.mark.parametrize(
-    ("age_s", "later_s", "judged"), [(290, 0.4, 5), (310, 0.4, 0), (590, 20, 0), (610, 20, 0)]
-)
-def test_however_long_they_were_held_but_not_to_be_judged_once_shards_may_have_forgotten(
-    age_s, later_s, judged
-):
+@pytest.mark.parametrize(("age_s", "later_s"), [(290, 0.4), (310, 0.4), (590, 20), (610, 20)])
+def test_however_long_they_were_held(age_s, later_s):
     own, recorded = run_of_five(), run_of_five()
     own["server_time"], recorded["server_time"] = START, START + later_s
     passed_on(spares := spares_with_receipt(recorded), own[:0], START + age_s)
 
     (kept,) = spares.sift_backlog([own])
-    assert len(kept) == 5 and np.count_nonzero(kept["flags"] & EXCESS == 0) == judged
+    assert np.array_equal(kept, own)
 
     recorded["id"], recorded["connection"] = np.arange(5), 7
     kept["id"] = 5 + np.arange(5)
@@ -521,9 +517,7 @@ def test_an_old_copy_that_nobody_else_recorded_is_still_judged():
     assert np.array_equal(*spares.sift_backlog([own]), own)
 
 
-def test_after_a_long_cut_first_times_are_kept_and_no_second_copy_is_judged_ten_minutes_late(
-    monkeypatch,
-):
+def test_after_a_long_cut_first_times_are_kept(monkeypatch):
     """The node that returns has the faster path, and takes receipts only slowly at first."""
     monkeypatch.setattr(f"{__name__}.PER_S", 12)
 
@@ -542,10 +536,6 @@ def test_after_a_long_cut_first_times_are_kept_and_no_second_copy_is_judged_ten_
         await asyncio.sleep(330)
         entries = world.entries("receptions-0")
         assert crowd.copies().min() == 1 and not decode_header(entries[-1]).backlog
-        for entry in entries:
-            copies = decode_batch(entry).receptions
-            read = copies["server_time"][copies["flags"] & EXCESS == 0]
-            assert np.all(read > decode_header(entry).through - 600)
         assert np.max(crowd.first_logged - crowd.first_read) < TICK_S / 2
 
     simulate(scenario, 0)

@@ -59,8 +59,7 @@ HEARSAY: Final = 8
 YOUNG: Final = 16
 """`lag_s` is unsure: its connection or its counter's run is new, or its stream may hide a step."""
 EXCESS: Final = 32
-"""Recorded, and not judged: beyond its feeder's limits on floods, read after its revocation, or an
-old second copy that is kept only for its time."""
+"""Beyond its feeder's limits on floods, or read after its revocation. It is not judged."""
 TURN: Final = 64
 MOST_TURNS: Final = 4
 """`flags // TURN + 1` is its *turn*: how many times running its connection has sent these bytes."""

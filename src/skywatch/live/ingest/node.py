@@ -405,7 +405,7 @@ class _Ingest:
         self._recorder.shards = layout.shards
         self._recorder.every_s = layout.tick_s  # all logs must change together
         self._recorder.pace = self._headroom.pace(layout.shards, through - layout.tick_s)
-        self._recorder.owed_from = self._courier.owed_from(is_patient=self._recorder.is_ancient)
+        self._recorder.owed_from = self._courier.owed_from
         batch = self._batcher.cut(sweep, now)
         records = self._node.store.bus.connected and self._recorder.ticks_behind <= SLOW_TICKS
         (awaited := self._awaited).note_sweep(sweep, batch, records=records)

@@ -52,7 +52,6 @@ class _Delivery(NamedTuple):
 class _Debt(NamedTuple):
     paid_until: float  # the latest server time of the old receipts that have come
     paid_at: float  # by the event loop's clock
-    heard_at: float
 
 
 class Courier:
@@ -93,18 +92,13 @@ class Courier:
         if not has_more:
             self._owing.pop(sender, None)
         elif is_old or sender not in self._owing:
-            self._owing[sender] = _Debt(latest * is_old, now, now)
-        else:
-            self._owing[sender] = self._owing[sender]._replace(heard_at=now)
+            self._owing[sender] = _Debt(latest * is_old, now)
 
-    def owed_from(self, *, is_patient: bool) -> float:
-        """Receipts may be on their way for what this node read after then.
-
-        They must keep coming, or if it `is_patient` their sender need only keep knocking.
-        """
-        since = asyncio.get_running_loop().time() - _PATIENCE_S * (1 + is_patient)
-        owing = self._owing.values()
-        debts = (each for each in owing if (each.heard_at if is_patient else each.paid_at) > since)
+    @property
+    def owed_from(self) -> float:
+        """More receipts are coming for what this node read after then."""
+        since = asyncio.get_running_loop().time() - _PATIENCE_S
+        debts = (each for each in self._owing.values() if each.paid_at > since)
         return min((each.paid_until for each in debts), default=math.inf)
 
     async def catch_up(self) -> None:

@@ -22,7 +22,7 @@ import numpy as np
 from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
-from skywatch.live.ingest.recording.spares import ANCIENT_S, Lot, Spares
+from skywatch.live.ingest.recording.spares import Lot, Spares
 
 FRESH_S: Final = 2.0
 """A parcel that has waited longer no longer goes first."""
@@ -50,8 +50,8 @@ not taken by then, the node is full."""
 REFUSED_TICKS: Final = 150
 """For which a disk that has refused a parcel is not relied on."""
 KNOCKING_TICKS: Final = 50
-"""After a stall, an ancient backlog waits this long for other nodes to say that they owe receipts.
-A second copy that is recorded ten minutes late gets a verdict of its own."""
+"""After a stall, sifting keeps a slow pace for this long, or it would outrun the receipts of nodes
+that have yet to say that they owe any."""
 HUNG_TICKS: Final = 25
 """So it is if the log and the disk are both this far behind, though neither has refused."""
 MOST_WAITING: Final = 80_000_000
@@ -258,13 +258,8 @@ class Parcels:
         return min((each.time for each in self._waiting.values() if each.time), default=math.inf)
 
     @property
-    def is_ancient(self) -> bool:
-        """Whether the shards may soon forget the messages of some that wait."""
-        return self.oldest < self.through - ANCIENT_S
-
-    @property
     def has_just_returned(self) -> bool:
-        """From a stall, so that some nodes may have yet to say that they owe it receipts."""
+        """From a stall."""
         return self._ticks < self._stalled + KNOCKING_TICKS
 
     @property
@@ -374,10 +369,9 @@ class Parcels:
         self._room = min(self._room, 0) + (
             earned if self.ticks_behind <= _PROMPT_TICKS else earned // 4
         )
-        owed_from = 0.0 if self.has_just_returned and self.is_ancient else self.owed_from
         for number, parcel in self._waiting.items():
             is_fresh, has_room = parcel.is_fresh(through), self._room > 0
-            is_ripe = number < self._sifting_from and parcel.time < owed_from
+            is_ripe = number < self._sifting_from and parcel.time < self.owed_from
             if parcel.is_due(through) and (is_fresh or (has_room and is_ripe)):
                 chosen[number] = parcel
                 self._room -= 0 if is_fresh else parcel.cost

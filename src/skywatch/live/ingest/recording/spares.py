@@ -16,7 +16,7 @@ from prometheus_client import Counter
 
 from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
-from skywatch.core.intake.records import EXCESS, RECEPTION, Batch, empty_batch
+from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
 from skywatch.live.ingest.recording.receipts import (
     RECEIPT,
     SECOND,
@@ -35,10 +35,6 @@ FORGIVEN_S: Final = 0.5
 a spare until it has had none in time for this long."""
 WATCHED_TICKS: Final = 50
 """With no receipt for this long, a receiver's copies are not looked at."""
-
-ANCIENT_S: Final = 300.0
-"""Shards remember a message for ten minutes, and would judge it again after that. A backlog that is
-this old may take the rest of that time to reach them."""
 
 _HALF_TICK_S = 0.1
 
@@ -140,9 +136,7 @@ class Spares:
         left = []
         for copies, (ranks, _, sooner) in zip(parts, self._receipts.match(parts), strict=True):
             DROPPED.inc(_note_dropped(copies, dropped := (ranks > 0) & ~sooner, self._receivers))
-            left.append(kept := copies.compress(~dropped))
-            is_ancient = kept["server_time"] < self.through - ANCIENT_S
-            kept["flags"][sooner[~dropped] & is_ancient] |= EXCESS  # kept only for its first time
+            left.append(copies.compress(~dropped))
         return left
 
     def dropped_until(self, uptimes: Array) -> Array:
