@@ -83,13 +83,14 @@ def test_no_node_waits_for_a_receiver_that_has_fed_two_machines_since_the_last_c
     assert not network._peers[0].is_parting
 
 
-def test_nor_for_one_that_was_switched_off_at_the_change_and_is_seen_here_first():
+@pytest.mark.parametrize(("off_s", "sooner_s"), [(1, 2), (20, 2), (20, 10)])
+def test_nor_for_one_that_was_switched_off_at_the_change_and_is_seen_here_first(off_s, sooner_s):
     network = Network([(7, 0), (7, 1)], spooling=())
     network.run(10, silent=[2])
     network.places.clear()
-    network.run(20)
+    network.run(off_s)
     network.places.append([7, 0])
-    network.run(2)
+    network.run(sooner_s)
     assert not network._peers[0].is_parting
 
 

@@ -16,6 +16,7 @@ LONGEST_PARTING_REPORTS: Final = 75
 get back to two nodes, and `status` must pass within 120 s of a repair."""
 
 _TWICE_REPORTS = 5  # on two nodes for this long, a receiver is not just moving between them
+_STALE_REPORTS = 2  # one that is switched on is seen here so long before the other node says so
 _ASKING_REPORTS = 10  # together before each request to part, so as to compare their stations
 _FIRST_ASKING_REPORTS = 4  # if they have just been apart. By then a dead node is known to be gone.
 
@@ -25,9 +26,8 @@ _PAIR = np.dtype(
         ("wait", "i8"),  # reports with two connections here, until they are asked to part
         ("apart", "i8"),  # reports that showed it on two machines
         ("sending", "i8"),  # reports since the change of nodes in which it was
-        ("cleared", "?"),  # that change is not why it feeds only here, if it does
-    ],
-    align=True,
+        ("alone", "i8"),  # reports running in which it has fed this machine and no other
+    ]
 )
 
 
@@ -51,7 +51,7 @@ class Pairs:
         signs = np.zeros((4, size), np.int64)
         signs[0, : len(here)], signs[1, : len(elsewhere)] = here, elsewhere
         signs[2, sending] = signs[3, doubled[doubled < size]] = 1
-        exposed, awaited, self.unparted = _follow(self._pairs, *signs, since_change)
+        exposed, awaited, self.unparted = _follow(self._pairs, signs, since_change)
         self.exposed, self.parting = exposed > 0, awaited > 0
 
     def put_off(self, receivers: Array) -> None:
@@ -70,10 +70,9 @@ class Pairs:
 
 
 @kernel
-def _follow(
-    pairs: Array, heres: Array, elsewheres: Array, sending: Array, doubled: Array, since_change: int
-) -> tuple[int, int, int]:
-    """Returns how many are exposed, awaited and unparted."""
+def _follow(pairs: Array, signs: Array, since_change: int) -> tuple[int, int, int]:
+    """`signs` has a row for each array of `note`. Counts the exposed, awaited and unparted."""
+    heres, elsewheres, sending, doubled = signs[0], signs[1], signs[2], signs[3]
     exposed = awaited = unparted = 0
     for row, pair in enumerate(pairs):
         here, elsewhere, was_twice = heres[row], elsewheres[row], pair.twice >= _TWICE_REPORTS
@@ -85,13 +84,14 @@ def _follow(
         pair.wait -= here > 1
         pair.apart += (here > 0) + elsewhere > 1
         pair.sending = pair.sending * (since_change > 0) + sending[row]
-        # One that was switched off comes back here a report or two before the other node says so.
-        pair.cleared |= (elsewhere > 0) | (was_twice & (here == 0))
-        pair.cleared &= since_change >= _TWICE_REPORTS
-        if elsewhere or not here:
+        pair.alone = (pair.alone + 1) * ((here > 0) & (elsewhere == 0))
+        if not pair.alone:
             continue
-        is_exposed, can_part = pair.twice >= _TWICE_REPORTS, pair.apart >= _TWICE_REPORTS
-        is_stranded = is_exposed and not pair.cleared and since_change < LONGEST_PARTING_REPORTS
+        is_exposed = pair.twice >= _TWICE_REPORTS and pair.alone > _STALE_REPORTS
+        can_part = pair.apart >= _TWICE_REPORTS
+        # What befalls it well after a change, once it has been apart, is not the change's doing.
+        is_changes_doing = pair.alone + _TWICE_REPORTS > since_change or not pair.apart
+        is_stranded = is_exposed and is_changes_doing and since_change < LONGEST_PARTING_REPORTS
         is_awaited = is_stranded and (pair.sending < PARTED_REPORTS or (here > 1 and can_part))
         if here > 1 and pair.twice <= PARTED_REPORTS:
             is_awaited |= doubled[row] > 0  # until it parts, or raises the alarm
