@@ -121,10 +121,9 @@ BUGS = {
     "gateways disagree": Bug(
         "one id, one content",
         "crash-gateway",
-        "live/gateway/encoding.py",
-        "    lines = io.BytesIO()\n",
-        "    lines = io.BytesIO()\n    for each in outcomes: "
-        'each.verdicts["time"] += __import__("os").getpid() / 1e3\n',
+        "live/gateway/pages.py",
+        "part.outcome, part.routes\n",
+        'part.outcome, part.routes; outcome.verdicts["time"] += __import__("os").getpid() / 1e3\n',
     ),
     "resuming repeats a tick": Bug(
         "numbered revisions",
@@ -274,10 +273,9 @@ BUGS = {
     "thin coverage is shown as clean": Bug(
         "no false clean",
         "crash-ingest",
-        "live/gateway/encoding.py",
-        "    lines = io.BytesIO()\n",
-        "    lines = io.BytesIO()\n    for each in outcomes: "
-        'each.verdicts["verdict"] = 1  # clean\n',
+        "live/gateway/pages.py",
+        "part.outcome, part.routes\n",
+        'part.outcome, part.routes; outcome.verdicts["verdict"] = 1  # clean\n',
     ),
     "alerts name the wrong aircraft": Bug(
         "no false incident",
@@ -360,16 +358,16 @@ BUGS = {
     "gateways double track points": Bug(
         "a track point comes once",
         "crash-scorer",
-        "live/gateway/encoding.py",
-        "write_ndjson(track_table(*outcomes)",
-        "import numpy; t = track_table(*outcomes); write_ndjson(t.take(numpy.arange(len(t)) // 2)",
+        "live/gateway/track_json.py",
+        "np.ascontiguousarray(outcome.tracks)",
+        "outcome.tracks[np.arange(len(outcome.tracks)) // 2]",
     ),
     "tracks lie north": Bug(
         "tracks are where the aircraft are",
         "crash-scorer",
-        "core/engine/tables.py",
-        '"lat": rows["lat"].round(5),',
-        '"lat": rows["lat"].round(5) + 0.02,',
+        "live/gateway/track_json.py",
+        "point.lat, 5)",
+        "point.lat + 0.02, 5)",
     ),
     "status overlooks keepers": Bug(
         "status is true",
@@ -382,8 +380,8 @@ BUGS = {
         "bounded memory",
         "stalled-clients",
         "live/gateway/line.py",
-        "await self._response.write(",
-        "self._transport.set_write_buffer_limits(1 << 30); await self._response.write(",
+        "if self._protocol.writing_paused:",
+        "if False:",
     ),
 }
 

@@ -33,6 +33,13 @@ class Recipients(msgspec.Struct, frozen=True):
         """Each operator, and its part of `rows`."""
         return zip(self.operators, map(slice, self.starts, self.starts[1:]), strict=True)
 
+    def only(self, wanted: Array) -> Self:
+        """With just the rows that a boolean mask picks."""
+        places = np.flatnonzero(wanted[self.rows])
+        return type(self)(
+            self.operators, places.searchsorted(self.starts).tolist(), self.rows[places]
+        )
+
     def pairs(self, wanted: Array) -> list[tuple[str, int]]:
         """Each (operator, row) among the rows that a boolean mask picks."""
         places = np.flatnonzero(wanted[self.rows])

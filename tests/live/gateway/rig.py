@@ -65,7 +65,7 @@ def tick_entry(decided, successors=0, regions=REGIONS):
 
 def spelled(tick, operator, kind):
     """All of one kind that an operator is sent of a page's tick."""
-    if kind not in tick.shares[operator]:
+    if kind not in tick.share(operator):
         return []
     return json.loads(b"[%b]" % tick.piece(operator, kind, 0, sys.maxsize)[0])
 

@@ -76,7 +76,7 @@ async def catch_up(gateway, operator, write_s, joins_s=0.0):
     with contextlib.closing(VerdictStream(gateway.feed, operator, place)) as stream:
         await settle_place(gateway, place)
         while min(place.position.numbers) < TICKS:
-            sent += (count := stream.poll(0.0).count(b'"frame"'))
+            sent += (count := b"".join(stream.poll(0.0)).count(b'"frame"'))
             await asyncio.sleep(write_s() if count else 0)
             await stream.pause()
     assert sent == TICKS * SHARDS * EACH

@@ -145,7 +145,8 @@ def test_readers_of_nearly_a_whole_tick_share_an_answer_and_show_only_their_rows
             page = pages.Page(query, await ShardReader(store, "s", "a").read(query))
             pages.share_out([page], Registry(), {})
             (tick,) = page.ticks
-            shown.append({name: len(spelled(tick, name, 0)) for name in tick.shares})
+            sent = filter(tick.share, ["west", "east"])
+            shown.append({name: len(spelled(tick, name, 0)) for name in sent})
         publishing.cancel()
         return shown
 

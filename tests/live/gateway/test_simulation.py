@@ -114,11 +114,23 @@ class Connection:
     """Stands in for a request, its response and the socket between."""
 
     version = HttpVersion11
+    protocol, writer = SimpleNamespace(writing_paused=False), SimpleNamespace(drain=None)
 
     def __init__(self, handler, headers, body=b""):
         self.handler, self.headers, self.body = handler, headers, body
-        self.path, self.transport, self.open = handler.__name__, None, True
+        self.path, self.transport, self.open = handler.__name__, self, True
         self.chunks = asyncio.Queue()
+
+    def get_extra_info(self, name):
+        return None
+
+    def is_closing(self):
+        return not self.open
+
+    def write(self, chunk):
+        size, data = chunk.removesuffix(b"\r\n").split(b"\r\n")
+        assert int(size, 16) == len(data) > 0
+        self.chunks.put_nowait(data)
 
     async def read(self):
         return self.body
@@ -141,12 +153,7 @@ class Response:
         pass
 
     async def prepare(self, connection):
-        self.connection = connection
-
-    async def write(self, data):
-        if not self.connection.open:
-            raise ConnectionResetError
-        self.connection.chunks.put_nowait(data)
+        pass
 
 
 @pytest.fixture(autouse=True)

@@ -9,15 +9,23 @@ from numpy.lib.recfunctions import require_fields
 from skywatch.base import edition
 from skywatch.base.packing import pack
 from skywatch.cluster.registry import Registry
-from skywatch.core.engine.outcome import LOST, UNTOLD, VERDICT, Outcome, TimeBasis, Verdict
-from skywatch.core.engine.tables import verdict_table
+from skywatch.core.engine.outcome import (
+    LOST,
+    TRACK_POINT,
+    UNTOLD,
+    VERDICT,
+    Outcome,
+    TimeBasis,
+    Verdict,
+)
+from skywatch.core.engine.tables import track_table, verdict_table
 from skywatch.formats.narrow_ids import NarrowIds
 from skywatch.formats.receptions import first_id_of
 from skywatch.formats.routes import Recipients
 from skywatch.formats.tick import Terms
 from skywatch.live.delivery.answers import FORMAT, Answer, decode_answer, encode_answer
 from skywatch.live.delivery.excerpts import Excerpt, Part, Query
-from skywatch.live.gateway import verdict_json
+from skywatch.live.gateway import track_json, verdict_json
 from skywatch.live.gateway.pages import Page, share_out
 from skywatch.live.gateway.verdict_json import VerdictJson
 from skywatch.migrations.verdict_columns import FROM_EDITION_3
@@ -62,6 +70,32 @@ def test_the_longest_verdict_fits_its_room():
     assert len(VerdictJson(longest).array()) < verdict_json._ROW_BYTES - 100
 
 
+def test_the_json_of_track_points_is_the_track_table():
+    random, points = np.random.default_rng(0), np.zeros(5000, TRACK_POINT)
+    for name in TRACK_POINT.names:
+        if TRACK_POINT[name].kind == "f":
+            values = random.normal(size=5000) * 10.0 ** random.integers(-8, 6, 5000)
+            points[name] = np.where(random.random(5000) < 0.2, values.round(), values)
+        else:
+            points[name] = random.integers(1 << 48, size=5000) * (random.random(5000) < 0.7)
+    for name in "speed_m_s", "track_deg", "altitude_m":
+        points[name][random.random(5000) < 0.2] = np.nan
+    points["time"] = random.uniform(0, 2e9, 5000)
+    decided = replace(any_outcome(random, 0), tracks=points)
+    objects = track_json.track_objects(decided)
+    assert [repr(json.loads(e)) for e in objects] == [*map(repr, track_table(decided).to_pylist())]
+    assert not any(b":-0}" in each for each in objects)
+
+
+def test_the_longest_track_point_fits_its_room():
+    points = np.frombuffer(bytearray(b"\xd7" * TRACK_POINT.itemsize), TRACK_POINT)
+    for name in "time", "lat", "lon", "radius_m", "speed_m_s", "track_deg", "altitude_m":
+        points[name] = -8_888_888_888.123456
+    points["no_fix"], points["callsign"] = False, 0x041041041041
+    (longest,) = track_json.track_objects(replace(outcome([], issued=2e9 / 3), tracks=points))
+    assert len(longest) < track_json._POINT_BYTES - 50
+
+
 def test_operators_share_a_verdict_and_each_is_shown_it_under_its_own_limit():
     tick = make_tick(outcome([verdict(address, WEST) for address in range(5)]))
     tick.outcome.verdicts["verdict"] = Verdict.CLEAN
@@ -77,7 +111,7 @@ def test_operators_share_a_verdict_and_each_is_shown_it_under_its_own_limit():
     (held,) = page.ticks
     shown = {
         name: [[row["resolution_km"] for row in spelled(held, name, kind)] for kind in (0, 1)]
-        for name in held.shares
+        for name in filter(held.share, sent)
     }
     assert shown == {
         "fine": [[1, None, None], [None]],

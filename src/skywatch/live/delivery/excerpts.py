@@ -150,11 +150,9 @@ def _incidents(tick: SavedTick) -> tuple[Outcome, Routes] | None:
         return None
     verdicts = outcome.verdicts.take(np.flatnonzero(named))
     verdicts["used"] = 0
-    kept = np.flatnonzero(named[recipients.rows])
-    rows = (np.cumsum(named) - 1)[recipients.rows[kept]].astype("u4")
-    starts = np.searchsorted(kept, recipients.starts).tolist()
+    kept = recipients.only(named)
     unwanted = {name: getattr(outcome, name)[:0] for name in ("receptions", "lost")}
-    named_to = Recipients(recipients.operators, starts, rows)
+    named_to = replace(kept, rows=(np.cumsum(named) - 1)[kept.rows].astype("u4"))
     return (
         replace(outcome, verdicts=verdicts, **unwanted),
         replace(tick.routes, verdicts=named_to, lost=NOBODY, tracks=NOBODY),

@@ -12,8 +12,6 @@ from skywatch.live.gateway.events import event
 from skywatch.live.gateway.gateway import Gateway
 
 OK, STALLED = b": ok\n", b": stalled\n"
-HEARTBEAT_S: Final = 0.25
-"""A sign of life is promised each second. The slack covers TCP's 0.2 s to resend a packet."""
 FETCH_S: Final = 0.6
 """A stream that is owed saved alerts for longer than this says that it has stalled."""
 
@@ -33,6 +31,7 @@ class AlertStream:
         self._upcoming: asyncio.Task[Sequence[Numbered]] | None = None
         self._seq, self._start, self._news = 0, b"", asyncio.Event()
         self._served_at = gateway.node.now()  # when it last sent alerts, or was owed none
+        gateway.pulse.sleepers.add(self._news)
 
     def begin(self, seq: int, *, tell: bool) -> None:
         """Start after `seq`. A client is told it as an event id if it cannot know it."""
@@ -40,10 +39,11 @@ class AlertStream:
         self._upcoming = self._fetch()
 
     def close(self) -> None:
+        self._gateway.pulse.sleepers.remove(self._news)
         if self._upcoming:
             self._upcoming.cancel()
 
-    def poll(self, behind_s: float) -> bytes:
+    def poll(self, behind_s: float) -> list[bytes]:
         """A comment, and any alerts that are ready."""
         assert self._upcoming
         gateway, now = self._gateway, self._gateway.node.now()
@@ -59,19 +59,14 @@ class AlertStream:
         stalled = waiting or gateway.alerts_delayed() or self._source.has_stalled()
         start, self._start = self._start, b""
         comment = STALLED if stalled else OK
-        return b"".join([comment, start, b"\n", *map(self._event, deliveries)])
+        return [comment, start, b"\n", *map(self._event, deliveries)]
 
     def stalled(self) -> bytes:
         return STALLED + b"\n"
 
     async def pause(self) -> None:
-        """Until the next poll. All idle streams wake together."""
-        rest_s = HEARTBEAT_S - self._gateway.node.now() % HEARTBEAT_S
-        beat = asyncio.get_running_loop().call_later(rest_s, self._news.set)
-        try:
-            await self._news.wait()
-        finally:
-            beat.cancel()
+        """Until the next poll."""
+        await self._news.wait()
 
     def _fetch(self) -> asyncio.Task[Sequence[Numbered]]:
         upcoming = asyncio.create_task(self._source.after(self._operator, self._seq))

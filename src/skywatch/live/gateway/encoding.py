@@ -1,28 +1,13 @@
-"""Track points and listings of aircraft with no fix, as JSON."""
+"""Listings of aircraft with no fix, as JSON."""
 
-import io
 import math
-from collections.abc import Sequence
 from typing import Any
-
-from arro3.io import write_ndjson
 
 from skywatch.base.jit import Array
 from skywatch.core.engine.callsigns import callsign_column
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.sequencing.position.cpr import FOOT_M
-from skywatch.core.engine.tables import track_table
 from skywatch.core.engine.tracking.no_fix import blurred
-
-
-def track_objects(outcomes: Sequence[Outcome]) -> list[bytes]:
-    """A JSON object for each point, in order. Give many ticks, since a call has a fixed cost."""
-    if not any(len(outcome.tracks) for outcome in outcomes):
-        return []
-    lines = io.BytesIO()
-    write_ndjson(track_table(*outcomes), lines, explicit_nulls=True)
-    lines.seek(0)
-    return [*map(bytes.rstrip, lines)]
 
 
 def no_fix_objects(outcome: Outcome) -> list[dict[str, Any]]:

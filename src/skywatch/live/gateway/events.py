@@ -1,10 +1,12 @@
 """Server-sent events, and the ids that let any gateway carry on a verdict stream."""
 
 import re
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeAlias
 
 from skywatch.cluster.config import Layout
 from skywatch.formats.steps import Position
+
+Text: TypeAlias = bytes | memoryview
 
 KINDS: Final = (b"verdicts", b"late", b"lost", b"no_fix", b"tracks")
 """The events that one tick can make, in the order in which they are sent."""

@@ -122,7 +122,7 @@ class Feed:
         self._summary = _Summary()
         self._sealed: dict[int, list[Ring]] = {}  # by generation, until their ticks are old
         self._before: dict[tuple[int, int], int] = {}  # last ticks of shards sealed as it began
-        self._began = self.now()
+        self._began, self._tick_s = self.now(), node.newest_layout.tick_s
         self.round_ended: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def find_end(self) -> None:
@@ -143,6 +143,7 @@ class Feed:
         async with asyncio.TaskGroup() as group:
             while True:
                 ends, now = clock() + LONGEST_ROUND_S, self.now()
+                self._tick_s = self._node.newest_layout.tick_s
                 self._watched = {name: end for name, end in self._watched.items() if end > now}
                 for shard, ring in enumerate(self.rings):
                     if ring not in asking and not ring.successors:
@@ -150,7 +151,7 @@ class Feed:
                 await asyncio.wait(
                     asking.values(), timeout=LONGEST_ROUND_S, return_when=asyncio.FIRST_COMPLETED
                 )
-                gather_s = min(self._node.newest_layout.tick_s / 2, _GATHER_S, ends - clock())
+                gather_s = min(self._tick_s / 2, _GATHER_S, ends - clock())
                 await asyncio.wait(asking.values(), timeout=gather_s)
                 pages = {r: asking.pop(r).result() for r in [*asking] if asking[r].done()}
                 self._end_round(pages)
@@ -237,7 +238,7 @@ class Feed:
 
     def _operators(self, shard: int) -> set[str]:
         """Not those whose streams are so far behind that the page would be dropped unsent."""
-        near = self.rings[shard].last - SEND_S / self._node.newest_layout.tick_s
+        near = self.rings[shard].last - SEND_S / self._tick_s
         return self._watched.keys() | {
             operator
             for place, (operator, _) in self.following.items()
@@ -262,12 +263,12 @@ class Feed:
             ring.due = asked + (_BETWEEN_QUERIES_S if operators else LONGEST_ROUND_S)
             if operators and page.watermark.issued > ring.issued:
                 early_s = _EARLY_S + node.store.bus.round_trip_s
-                ring.due = max(ring.due, clock() + node.newest_layout.tick_s - early_s)
+                ring.due = max(ring.due, clock() + self._tick_s - early_s)
         return page
 
     def _end_round(self, pages: dict[Ring, Page]) -> None:
         readers = Counter(operator for operator, _ in self.following.values())
-        share_out([*pages.values()], self._node.registry, readers)
+        share_out(pages.values(), self._node.registry, readers)
         for ring, page in pages.items():
             ring.add(page, is_watched=bool(self._watched))
         issued = (part.outcome.issued for page in pages.values() for part in page.excerpt.parts)

@@ -21,6 +21,7 @@ from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.gateway.addresses import Addresses
 from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.marks import Marks
+from skywatch.live.gateway.pulse import Pulse
 from skywatch.live.gateway.rivals import Rivals
 
 PATIENCE_S = 12.0
@@ -49,6 +50,7 @@ class Gateway:
     lease: Lease
     addresses: Addresses
     audit: AuditLedger
+    pulse: Pulse
     streams: Counter[str] = field(default_factory=Counter)  # open now, by operator
 
     def stream_name(self, operator: str) -> str:

@@ -8,14 +8,18 @@ import socket
 import sys
 import termios
 from collections import deque
+from collections.abc import Sequence
 from typing import Final
 
 from aiohttp import HttpVersion11, web
 from prometheus_client import Counter
 
+from skywatch.live.gateway.events import Text
+
 MAX_BLOCKED_S = 60.0
 """A client that takes nothing for this long is cut off. It loses nothing if it resumes."""
 _FRAMING_BYTES: Final = 40  # a chunk's and a TLS record's, at most
+_LARGE_BYTES: Final = 16 << 10
 _TCP_THIN_LINEAR_TIMEOUTS: Final = 16
 PADDED_BYTES_S: Final = 5500
 """A second stock nginx passes on only full buffers of 4 KiB. This fills one in three heartbeats."""
@@ -24,35 +28,49 @@ _BYTES = Counter("skywatch_stream_bytes", "Bytes sent on streams")
 
 
 class Line:
-    def __init__(self, request: web.Request, response: web.StreamResponse) -> None:
-        self._transport, self._response = request.transport, response
+    def __init__(self, request: web.Request) -> None:
+        """Its response's head must have been sent."""
+        self._transport, self._protocol = request.transport, request.protocol
+        self._drain, self._is_chunked = request.writer.drain, request.version >= HttpVersion11
         self._socket = self._transport and self._transport.get_extra_info("socket")
         self._loop = asyncio.get_running_loop()
         self._clock = self._loop.time
         self._writes: deque[tuple[float, int]] = deque()  # when, and the bytes written by its end
         self._written, self._blocked_s = 0, 0.0
         # A stock nginx asks in HTTP/1.0, and nothing shows whether another is behind it.
-        self._is_padded = request.version < HttpVersion11
-        self._is_padded &= request.headers.get("Skywatch-Padding") != "off"
+        self._is_padded = not self._is_chunked and request.headers.get("Skywatch-Padding") != "off"
         self._sent_at = -math.inf
         # TCP doubles its wait with each loss in a row, so three would silence a stream for 1.4 s.
         self._set(_TCP_THIN_LINEAR_TIMEOUTS, 1)
         # A thin stream never fills our buffers, so only the kernel can tell that it is not read.
         self._set(socket.TCP_USER_TIMEOUT, round(1000 * MAX_BLOCKED_S))
 
-    async def send(self, events: bytes) -> None:
-        if not events:
+    async def send(self, parts: Sequence[Text]) -> None:
+        """Whole events. They are framed here, since aiohttp would copy them once more for that.
+
+        Streams wake together, and a large write empties the cache. So all are polled before it.
+        """
+        if not (size := sum(map(len, parts))):
             return
-        if self._is_padded:
-            events += self._padding(len(events))
-        _BYTES.inc(len(events))
-        self._written += len(events) + _FRAMING_BYTES
+        if size > _LARGE_BYTES:
+            await asyncio.sleep(0)
+        if not self._transport or self._transport.is_closing():
+            raise ConnectionResetError
+        if self._is_chunked:
+            parts = b"%x\r\n" % size, *parts, b"\r\n"
+        elif self._is_padded:
+            parts = *parts, (padding := self._padding(size))
+            size += len(padding)
+        _BYTES.inc(size)
+        self._written += size + _FRAMING_BYTES
         self._writes.append((began := self._clock(), self._written))
-        cutting_off = self._loop.call_later(MAX_BLOCKED_S, self._cut_off)
-        try:
-            await self._response.write(events)
-        finally:
-            cutting_off.cancel()
+        self._transport.write(b"".join(parts))
+        if self._protocol.writing_paused:
+            cutting_off = self._loop.call_later(MAX_BLOCKED_S, self._transport.abort)
+            try:
+                await self._drain()
+            finally:
+                cutting_off.cancel()
         self._blocked_s = self._clock() - began
 
     def behind_s(self, harmless_s: float) -> float:
@@ -66,10 +84,6 @@ class Line:
             while writes and writes[0][1] <= taken:
                 writes.popleft()
         return max(now - writes[0][0] if writes else 0.0, self._blocked_s)
-
-    def _cut_off(self) -> None:
-        if self._transport:
-            self._transport.abort()
 
     def _padding(self, size: int) -> bytes:
         """An unknown field, which clients ignore. A comment would pass for a sign of life."""

@@ -16,6 +16,7 @@ from skywatch.live.delivery import answers
 from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.delivery.heartbeat import Heartbeats
 from skywatch.live.delivery.saved import SavedAlerts
+from skywatch.live.gateway import track_json
 from skywatch.live.gateway.addresses import Addresses
 from skywatch.live.gateway.app import make_app
 from skywatch.live.gateway.census import count_receivers
@@ -23,6 +24,7 @@ from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.gateway import Gateway
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.marks import Marks
+from skywatch.live.gateway.pulse import Pulse
 from skywatch.live.gateway.rivals import Rivals
 from skywatch.live.gateway.verdict_json import VerdictJson
 
@@ -33,6 +35,7 @@ IDLE_CONNECTION_S = 30.0
 def warm() -> None:
     verdict_table()
     answers.warm()
+    track_json.warm()
     VerdictJson(answers.NOTHING).array()
 
 
@@ -77,7 +80,8 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
     group.create_task(node.way.claim_while(lambda: node.now() - feed.issued() > LATE_S))
     alerts = await SavedAlerts.load(await store.log(ALERTS))
     marks, heartbeats = Marks(await store.ledger(MARKS)), Heartbeats(alerts)
-    rivals = Rivals(node, feed)
+    rivals, pulse = Rivals(node, feed), Pulse()
+    group.create_task(pulse.run())
     group.create_task(heartbeats.follow(store.bus))
     for following in (alerts.follow(), marks.follow(), rivals.watch(), rivals.compare()):
         group.create_task(following)
@@ -95,4 +99,5 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
         lease,
         Addresses(node),
         AuditLedger(audit),
+        pulse,
     )

@@ -6,15 +6,16 @@ So a client still learns of an outage, and one whose access was revoked learns n
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import ClassVar, Protocol
 
 from aiohttp import web
 from prometheus_client import Gauge
 
-from skywatch.live.gateway.alerts import HEARTBEAT_S
+from skywatch.live.gateway.events import Text
 from skywatch.live.gateway.gateway import GATEWAY, STREAM_HEADER, bearer
 from skywatch.live.gateway.line import Line
+from skywatch.live.gateway.pulse import HEARTBEAT_S
 from skywatch.storage.log import Trimmed
 
 MAX_STREAMS = 256
@@ -29,7 +30,7 @@ class Stream(Protocol):
     HARMLESS_S: ClassVar[float]
     """A wait in the line that is no longer than this need not be known exactly."""
 
-    def poll(self, behind_s: float) -> bytes: ...
+    def poll(self, behind_s: float) -> Sequence[Text]: ...
     def stalled(self) -> bytes: ...
     async def pause(self) -> None: ...
 
@@ -66,7 +67,8 @@ class Sender:
                 # If the log is trimmed under the stream, the client's resume gets a 410.
                 with contextlib.suppress(ConnectionError, Trimmed, web.HTTPException):
                     await self.response.prepare(self._request)
-                    await self._send_all(stream, settling)
+                    # As a task, so that no poll has to pass through aiohttp's handlers.
+                    await asyncio.create_task(self._send_all(stream, settling))
             finally:
                 if not settling.cancel():
                     settling.exception()
@@ -78,22 +80,22 @@ class Sender:
         await settle()
 
     async def _send_all(self, stream: Stream, settling: asyncio.Task[None]) -> None:
-        gateway, line = self._gateway, Line(self._request, self.response)
+        gateway, line = self._gateway, Line(self._request)
         registry, token, version = gateway.node.registry, gateway.token_of(self._token), -1
         while not self._should_move():
             if version != registry.version or token.has_expired(gateway.node.now()):
                 token, version = gateway.token_of(self._token), registry.version
             if not settling.done():
-                await line.send(stream.stalled())
+                await line.send([stream.stalled()])
                 await asyncio.wait([settling], timeout=HEARTBEAT_S)
             elif not gateway.lease.held():
-                await line.send(stream.stalled())
+                await line.send([stream.stalled()])
                 await asyncio.sleep(HEARTBEAT_S)
             else:
                 settling.result()
                 await line.send(stream.poll(line.behind_s(stream.HARMLESS_S)))
                 await stream.pause()
-        await line.send(stream.stalled())
+        await line.send([stream.stalled()])
 
     def _should_move(self) -> bool:
         """Whether the client would do better at another gateway."""

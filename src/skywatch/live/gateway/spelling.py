@@ -11,6 +11,7 @@ from numba.core import cgutils
 
 from skywatch.base.bits import lowest_bit
 from skywatch.base.jit import Array, inner
+from skywatch.core.engine.callsigns import CHARACTERS, SHIFTS
 
 _COMPILED = not config.DISABLE_JIT
 _HEX_PAIRS = np.frombuffer(bytes(range(256)).hex().encode(), "<u2")
@@ -18,7 +19,7 @@ _FOURS = np.frombuffer(b"".join(b"%04d" % each for each in range(10_000)), "<u4"
 _TENS = 10 ** np.arange(9, dtype=np.uint64)
 _FOUR, _EIGHT = np.uint64(10**4), np.uint64(10**8)  # as constants, so that nothing is divided
 _ZEROS, _LAST_DIGIT = np.uint64(0x3030_3030_3030_3030), np.uint64(1 << 56)
-_ZERO, _MOST_UNITS = ord("0"), 2.0**53
+_ZERO, _SPACE, _MOST_UNITS = ord("0"), ord(" "), 2.0**53
 
 
 @inner
@@ -35,6 +36,13 @@ def put_hex(out: Array, at: int, data: Array) -> int:
     for index in range(len(data)):
         _put_word(out, at + 2 * index, np.uint64(_HEX_PAIRS[data[index]]))
     return at + 2 * len(data)
+
+
+@inner
+def put_address(out: Array, at: int, aircraft: int) -> int:
+    for index in range(3):
+        _put_word(out, at + 2 * index, np.uint64(_HEX_PAIRS[aircraft >> 16 - 8 * index & 0xFF]))
+    return at + 6
 
 
 @inner
@@ -74,6 +82,18 @@ def put_decimal(out: Array, at: int, value: float, places: int) -> int:
     while end > at + 2 and out[np.uint64(end - 1)] == _ZERO:
         end -= 1
     return end
+
+
+@inner
+def put_callsign(out: Array, at: int, code: int) -> int:
+    if not code:
+        return put(out, at, b"null")
+    start = end = at = put(out, at, b'"')
+    for shift in SHIFTS:
+        out[at] = letter = CHARACTERS[code >> shift & 63]
+        at += letter != _SPACE or at > start
+        end = end if letter == _SPACE else at
+    return put(out, end, b'"')
 
 
 @inner

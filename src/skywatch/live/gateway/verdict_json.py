@@ -1,6 +1,7 @@
 """The rows of `verdict_table` as JSON, in compiled code. A test holds the two alike."""
 
 import math
+import operator
 import sys
 from collections.abc import Sequence
 from typing import TypeAlias
@@ -10,15 +11,20 @@ import numpy as np
 
 from skywatch.base.cache import LINE, prefetch
 from skywatch.base.jit import Array, inner, kernel
-from skywatch.core.engine.callsigns import CHARACTERS, SHIFTS
 from skywatch.core.engine.judging.fingerprint.rivals import FINEST_KM
 from skywatch.core.engine.outcome import UNTOLD, Outcome, TimeBasis, Verdict, VerdictRow
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.intake.frames import frame_bytes
-from skywatch.live.gateway.spelling import put, put_decimal, put_hex, put_integer, put_unsigned
+from skywatch.live.gateway.spelling import (
+    put,
+    put_callsign,
+    put_decimal,
+    put_hex,
+    put_integer,
+    put_unsigned,
+)
 
 _ROW_BYTES, _ID_BYTES = 880, 21  # at most, besides `issued` and a model's name
-_SPACE = ord(" ")
 
 Piece: TypeAlias = tuple[bytes | memoryview, int]
 """Some items of a JSON array, without its brackets, and how many they are."""
@@ -42,31 +48,33 @@ class VerdictJson:
             int(outcome.issued),
         )
 
-    def pieces(self, shares: Sequence[Array], most_bytes: int) -> list[Piece]:
-        """Returns the start of each share of the rows: those that surely fit, and at least one."""
-        sizes = [len(rows) for rows in shares]
+    def pieces(
+        self, rows: Array, starts: Sequence[int], stops: Sequence[int], most_bytes: int
+    ) -> list[Piece]:
+        """Returns the start of each run of `rows`: those that surely fit, and at least one.
+
+        The runs are in rising order. One that is repeated goes on from the rows that have fitted.
+        """
+        sizes = [*map(operator.sub, stops, starts)]
         room = min(most_bytes, max(sizes) * self._longest)
         total = min(len(sizes) * max(room, self._longest), sum(sizes) * self._longest)
-        out, ends = np.empty(total, np.uint8), np.empty((len(sizes), 2), np.int64)
-        ends[:, 1], rows = sizes, shares[0] if len(sizes) == 1 else np.concatenate(shares)
-        _write_shares(out, room - self._row_bytes, rows, ends, *self._tick)
-        text, start, pieces = out.data, 0, list[Piece]()
-        for end, count in ends.tolist():
-            pieces.append((text[start : max(end - 1, start)], count))
-            start = end
-        return pieces
+        out, runs = np.empty(total, np.uint8), np.array((starts, stops, stops), np.int64)
+        _write_runs(out, room - self._row_bytes, rows, runs, *self._tick)
+        text, (begins, counts, ends) = out.data, runs.tolist()
+        return [(text[a:b], count) for a, b, count in zip(begins, ends, counts, strict=True)]
 
     def array(self) -> bytes:
-        ((every, _),) = self.pieces([np.arange(self._count, dtype="u4")], sys.maxsize)
+        rows = np.arange(self._count, dtype="u4")
+        ((every, _),) = self.pieces(rows, [0], [self._count], sys.maxsize)
         return b"".join([b"[", every, b"]"])
 
 
 @kernel
-def _write_shares(
+def _write_runs(
     out: Array,
     room: int,
     picked: Array,
-    shares: Array,
+    runs: Array,
     rows: Array,
     used: Array,
     ends: Array,
@@ -75,14 +83,15 @@ def _write_shares(
     model: Array,
     second: int,
 ) -> None:
-    """`shares` holds each one's number of rows, and gets where its text ends and how many fitted.
+    """A column of `runs` holds where a run of `picked` starts and stops. It gets where the text
+    begins, how many rows fitted, and where the text ends.
 
-    `room` is for each, less what a row takes besides its ids. Each object ends with a comma.
+    `room` is for each run, less what a row takes besides its ids.
     """
-    at = first = 0
-    for share in shares:
-        limit, count = at + room, 0
-        for index in picked[first : first + share[1]]:
+    at = done = 0
+    for run in range(runs.shape[1]):
+        first, begin, limit, count = max(runs[0, run], done), at, at + room, 0
+        for index in picked[first : runs[1, run]]:
             row, aircraft = rows[index], frames[index, 1:4]
             if count and at + row.used * _ID_BYTES > limit:
                 break
@@ -96,13 +105,13 @@ def _write_shares(
             at = put(out, put(out, at, b',"model":'), model)
             at = _put_receptions(out, at, used[ends[index] - row.used : ends[index]])
             at = _put_incident(out, at, row, aircraft)
-            at = _put_callsign(out, put(out, at, b',"callsign":'), row.callsign)
+            at = put_callsign(out, put(out, at, b',"callsign":'), row.callsign)
             altitude_ft = cpr.altitude_m(np.int64(row.body).item()) / cpr.FOOT_M
             at = put_decimal(out, put(out, at, b',"altitude_ft":'), altitude_ft, 0)
             at = put(out, at, b',"outvoted":true},' if row.outvoted else b',"outvoted":false},')
             count += 1
-        first += share[1]
-        share[0], share[1] = at, count
+        done = first + count
+        runs[0, run], runs[1, run], runs[2, run] = begin, count, max(at - 1, begin)  # less a comma
 
 
 @inner
@@ -178,15 +187,3 @@ def _put_incident(out: Array, at: int, row: VerdictRow, aircraft: Array) -> int:
     at = put_decimal(out, put(out, at, b',"true_lat":'), row.true_lat, 4)
     at = put_decimal(out, put(out, at, b',"true_lon":'), row.true_lon, 4)
     return put_decimal(out, put(out, at, b',"true_radius_km":'), row.true_radius_km, 2)
-
-
-@inner
-def _put_callsign(out: Array, at: int, code: int) -> int:
-    if not code:
-        return put(out, at, b"null")
-    start = end = at = put(out, at, b'"')
-    for shift in SHIFTS:
-        out[at] = letter = CHARACTERS[code >> shift & 63]
-        at += letter != _SPACE or at > start
-        end = end if letter == _SPACE else at
-    return put(out, end, b'"')

@@ -9,9 +9,9 @@ import msgspec
 
 from skywatch.base import edition
 from skywatch.live.delivery.excerpts import DELAYED_S, Watermark
-from skywatch.live.gateway.events import DATA_BYTES, KINDS, Begun, Place, event, event_head
+from skywatch.live.gateway.events import DATA_BYTES, KINDS, Begun, Place, Text, event, event_head
 from skywatch.live.gateway.feed import Feed, Follower
-from skywatch.live.gateway.pages import Page
+from skywatch.live.gateway.pages import Page, Share, Tick
 
 _STATUS_S = 0.05  # the least time between statuses, while a backlog is sent
 _STATUS_BYTES = 32 << 10
@@ -45,8 +45,9 @@ class VerdictStream:
         self._behind_s = self._arrives = 0.0
         self._shard = 0  # to send from next
         self._room = 0  # bytes, in this poll
-        self._events: list[bytes | memoryview] = []  # this poll's, in parts
-        self._draft: list[bytes | memoryview] = []  # the data of the event that is being filled
+        self._most_bytes = 0  # of one piece of a tick
+        self._events: list[Text] = []  # this poll's, in parts
+        self._draft: list[Text] = []  # the data of the event that is being filled
         self._draft_kind = self._draft_bytes = 0
         self._news = asyncio.Event()
         self._is_catching_up = False  # this poll sent from the backlog
@@ -60,7 +61,7 @@ class VerdictStream:
             if cursor.wanted and not cursor.wanted.cancel():
                 cursor.wanted.exception()
 
-    def poll(self, behind_s: float) -> bytes:
+    def poll(self, behind_s: float) -> list[Text]:
         """Whole events: all that is new, up to a limit, and a status if one is due.
 
         They will wait `behind_s` on their way. Raises `Trimmed` if the log no longer holds what
@@ -68,6 +69,8 @@ class VerdictStream:
         """
         self._behind_s, self._room, self._is_catching_up = behind_s, _POLL_BYTES, False
         self._arrives = self._feed.now() + behind_s
+        # A gateway of an earlier edition refuses an id from inside one kind of a tick.
+        self._most_bytes = DATA_BYTES if edition.in_force >= 3 else sys.maxsize
         self._news.clear()
         if self.place.since and self._least().issued >= self.place.since:
             self.place.since = 0.0
@@ -80,7 +83,7 @@ class VerdictStream:
             self.place.position = self.place.position.successor(shards)
             self._cursors, self._shard = [_Cursor(watermark) for _ in range(shards)], 0
         events, self._events = self._events, []
-        return b"".join(events)
+        return events
 
     def stalled(self) -> bytes:
         return self._status(in_doubt=True)
@@ -143,37 +146,45 @@ class VerdictStream:
     def _send_page(self, shard: int, page: Page) -> bool:
         """Returns whether all of it fitted. The place counts what is in the draft, and no more."""
         assert page.ticks is not None
-        place, operator = self.place, self._operator
+        place, numbers = self.place, self.place.position.numbers
         self._is_catching_up |= page is self._cursors[shard].page
-        # A gateway of an earlier edition refuses an id from inside one kind of a tick.
-        most_bytes = DATA_BYTES if edition.in_force >= 3 else sys.maxsize
         for tick in page.ticks:
-            share = tick.shares.get(operator)
-            if (
-                not share
-                or tick.number <= place.position.numbers[shard]
-                or tick.issued < self._since
-            ):
+            if tick.number <= numbers[shard] or tick.issued < self._since:
                 continue
-            place.advance(shard, tick.number - 1)
-            begun = place.begun.get(shard, _UNBEGUN)
-            for kind, items in share.items():
-                if kind < begun.kinds:
-                    continue
-                sent = begun.items if kind == begun.kinds else 0
-                while sent < len(items):
-                    if self._room <= 0:
-                        return False
-                    piece, count = tick.piece(operator, kind, sent, most_bytes)
-                    self._add(kind, piece)
-                    sent += count
-                    place.begun[shard] = Begun(kind, sent) if sent < len(items) else _ENDED[kind]
-            place.advance(shard, tick.number)
+            if self._room <= 0:
+                return False
+            if tick.number > numbers[shard] + 1:
+                place.advance(shard, tick.number - 1)
+            if shard not in place.begun and (whole := tick.whole(self._operator, self._most_bytes)):
+                self._add(0, whole)
+                numbers[shard] = tick.number
+            elif not (share := tick.share(self._operator)):
+                continue
+            elif not self._send_pieces(shard, tick, share):
+                return False
             self._feed.sent_after_s.append(self._arrives - tick.issued)
-        place.advance(shard, page.last)
+        if page.last > numbers[shard]:
+            place.advance(shard, page.last)
         return True
 
-    def _add(self, kind: int, piece: bytes | memoryview) -> None:
+    def _send_pieces(self, shard: int, tick: Tick, share: Share) -> bool:
+        """Returns whether all of the share fitted."""
+        place, begun = self.place, self.place.begun.get(shard, _UNBEGUN)
+        for kind, items in share.items():
+            if kind < begun.kinds:
+                continue
+            sent = begun.items if kind == begun.kinds else 0
+            while sent < len(items):
+                if self._room <= 0:
+                    return False
+                piece, count = tick.piece(self._operator, kind, sent, self._most_bytes)
+                self._add(kind, piece)
+                sent += count
+                place.begun[shard] = Begun(kind, sent) if sent < len(items) else _ENDED[kind]
+        place.advance(shard, tick.number)
+        return True
+
+    def _add(self, kind: int, piece: Text) -> None:
         """Many ticks share an event, until it is full or a tick has another kind to send."""
         size = len(piece) + 1
         if self._draft_kind != kind or self._draft_bytes + size > DATA_BYTES:
