@@ -55,6 +55,8 @@ SCENES = {
     "a slow flight on a slower path": draw(80329),
     "equal bytes either side of a loop's start": draw(90107),
     "the same, in another sky": draw(90244),
+    "a loop on feeds whose delays have just ended": draw(90047),
+    "a slow counter with no zero, after a freeze": draw(80153),
 }
 
 

@@ -3,7 +3,6 @@
 import pytest
 
 from benchmarks import unkind
-from tests.core.engine.mixtures import WRONG, count, draw
 from tests.core.engine.test_recurrence import heard_again, looping
 from tests.core.engine.test_sick_clocks import assert_inside
 from tests.core.engine.test_time_basis import queued, told
@@ -17,12 +16,6 @@ def is_open(bug):
 @is_open("wobbling-repeats-unjudged")
 def test_with_no_counters_a_first_lap_that_only_a_new_hearer_brings_gets_a_verdict():
     assert len(heard_again(looping, 3, sent_s=13).run()) == 21
-
-
-@is_open("mixed-faults-remain")
-@pytest.mark.parametrize("seed", [80153, 90047])
-def test_slow_feeds_give_repeated_bytes_no_verdict_too_many_or_too_few(seed):
-    assert not any(count(draw(seed), WRONG).values())
 
 
 @is_open("radios-pause-alike")

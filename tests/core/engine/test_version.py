@@ -6,7 +6,7 @@ from tests.core.engine.fingerprint.test_evidence import Crowd
 from tests.core.engine.mixtures import untaught_verdicts
 from tests.core.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {"6": "d1cbaacf4a5f806d"}
+DIGESTS = {"6": "2be00b07dee58d87"}
 
 
 def test_verdicts_change_only_with_the_engine_version():

@@ -19,7 +19,14 @@ from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import hearers, memos, registers, repeats
 from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
 from skywatch.core.engine.sequencing.proofs import APART_S
-from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, Aircraft, Message, bit_of
+from skywatch.core.engine.sequencing.records import (
+    NONE,
+    SETTLE_S,
+    UNKNOWN_AGE_S,
+    Aircraft,
+    Message,
+    bit_of,
+)
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
@@ -78,7 +85,8 @@ def _look_up(
 ) -> int:
     """Put closed messages with its bytes in `work.entries`, and return their count."""
     key = chains.key_of(arrival.reception.head, arrival.reception.body)
-    since, found = min(arrival.sent, tick.now) - chains.KEPT_S, work.entries[:_MOST_RECALLED]
+    latest = tick.now if arrival.spread_s < UNKNOWN_AGE_S else sky.aging[0]
+    since, found = min(arrival.sent, latest) - chains.KEPT_S, work.entries[:_MOST_RECALLED]
     count = chains.look_up(sky.pages, aircraft, key, since, every, work.cursor, found)
     return 0 if count == 1 and found[0].time < since else count
 
@@ -110,7 +118,7 @@ def _may_be_of_another(
     """Whether a new hearer's time could show another sending than one from `time`, by `until`."""
     if arrival.reception.clock:
         return arrival.sent > until + APART_S and is_zeroed(arrival, tick.feeds)
-    overdue = repeats.heard_at(arrival, tick.feeds) > time + repeats.OVERDUE_S
+    overdue = repeats.heard_at(arrival) > time + repeats.OVERDUE_S
     return overdue and (
         repeats.may_recur(aircraft, time)
         or repeats.hovers(aircraft, arrival.reception, time, until, tick.feeds)

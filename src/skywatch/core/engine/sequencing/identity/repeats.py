@@ -101,7 +101,7 @@ def assign(register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, t
     shown = 0 if reception.flags & HEARSAY else registers.take_in(register, aircraft, reception)
     if not shown:
         return SURPLUS
-    known, time = registers.get(register, SENDINGS), heard_at(arrival, tick.feeds)
+    known, time = registers.get(register, SENDINGS), heard_at(arrival)
     twin = not reception.clock and registers.came_by_another_path(register, reception, sent)
     late = not reception.clock and registers.came_at_once(
         register, reception, reception.server_time
@@ -140,7 +140,7 @@ def assign(register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, t
         by = reception.server_time + SETTLE_S
         sending = registers.add_sending(register, time, max(by, tick.now))
         message.sending = sending * (by > tick.now)  # a stalled copy may show one that overtook it
-    if spread_s < UNKNOWN_AGE_S:
+    if spread_s < UNKNOWN_AGE_S or not reception.flags & BACKLOG:
         registers.note_judged(register, time)
     return index
 
@@ -234,11 +234,9 @@ def hovers(
 
 
 @inner
-def heard_at(arrival: Arrival, feeds: Rows[Feed]) -> float:
-    """Its time for the rule of 2 s, at the latest. A guess at a long delay counts for nothing."""
-    reception, sent, spread_s = arrival
-    doubt_s = np.inf if _is_behind(reception, feeds) else 2.0 * spread_s
-    return sent if reception.clock else float(min(sent + doubt_s, reception.server_time))
+def heard_at(arrival: Arrival) -> float:
+    """Its time for the rule of 2 s. With no counter, any delay may just have ended."""
+    return arrival.sent if arrival.reception.clock else float(arrival.reception.server_time)
 
 
 @inner
@@ -257,12 +255,11 @@ def _are_likely(register: Register, aircraft: Aircraft) -> bool:
 def _is_overdue(
     register: Register, aircraft: Aircraft, arrival: Arrival, twin: bool, feeds: Rows[Feed]
 ) -> bool:
-    """With a counter, its own source must have shown that the aircraft is frozen."""
-    reception, time = arrival.reception, heard_at(arrival, feeds)
-    if reception.clock and (reception.flags < _FROZEN or reception.flags & BACKLOG):
-        return False
-    zeroed = reception.clock and reception.receiver < len(feeds) and feeds[reception.receiver].zero
-    if arrival.spread_s >= UNKNOWN_AGE_S or zeroed:
+    """With a counter, its own source and the track must both show that the aircraft is frozen."""
+    reception, time = arrival.reception, heard_at(arrival)
+    zeroed = reception.receiver < len(feeds) and feeds[reception.receiver].zero != 0.0
+    frozen = aircraft.hovering and reception.flags >= _FROZEN
+    if reception.flags & BACKLOG or (reception.clock and (zeroed or not frozen)):
         return False
     few = registers.get(register, SENDINGS) <= 2  # a slow copy may have dated the last
     ahead_s = OVERDUE_S if few or twin else NEXT_SENDING_S
