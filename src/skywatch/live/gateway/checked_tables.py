@@ -43,6 +43,23 @@ def _twice(sql: str) -> tuple[str, str]:
     return sql.replace("#", ""), sql.replace("#", "_again")
 
 
+@functools.cache
+def _writing(verb: str, table: str, columns: int) -> set[str]:
+    return {*_twice(f"{verb} INTO {table} VALUES ({marks_for(range(columns))})")}
+
+
+@functools.cache
+def _with_key(table: str, key: str) -> set[str]:
+    marks = ", ".join(f"?{place}" for place in range(1, key.count(",") + 2))
+    return {*_twice(f"FROM {table} WHERE ({key}) = ({marks})")}
+
+
+@functools.cache
+def _summing(table: str, key: str) -> str:
+    copies = " UNION ALL ".join(f"SELECT crc {rows}" for rows in _with_key(table, key))
+    return f"SELECT sum(crc) FROM ({copies})"
+
+
 class CheckedTables:
     """A copy of a log, so it may be deleted at any time. For one thread at a time.
 
@@ -53,7 +70,7 @@ class CheckedTables:
         schema = "".join(_twice(schema))
         self._tables = {*re.findall(r"CREATE TABLE IF NOT EXISTS (\w+)", schema)}
         self._db = sqlite3.connect(path)
-        self._total = 0
+        self._cursor, self._total = self._db.cursor(), 0
         try:
             self._db.executescript(_PREAMBLE + schema)
         except Exception:
@@ -84,7 +101,7 @@ class CheckedTables:
 
     def _reach(self, number: int, entry: bytes) -> None:
         """Every transaction ends with this."""
-        self._write("REPLACE INTO progress", (1, number, zlib.crc32(entry), self._total))
+        self._write("REPLACE", "progress", (1, number, zlib.crc32(entry), self._total))
 
     def _search(self, query: str, values: Sequence[object]) -> Iterator[Sequence[Any]]:
         for row, again in zip_longest(*(self._db.execute(each, values) for each in _twice(query))):
@@ -95,23 +112,30 @@ class CheckedTables:
 
     def _replace(self, table: str, key: str, *row: object) -> None:
         """`key` names the row's first columns, with commas between them."""
-        self._delete(table, key, *row[: key.count(",") + 1])
-        self._insert(table, *row)
+        old = self._checksums(table, key, row[: key.count(",") + 1])
+        self._total += self._write("REPLACE", table, row) - (old or 0)
 
     def _delete(self, table: str, key: str, *values: object) -> None:
-        for old in {*_twice(f"FROM {table} WHERE ({key}) = ({marks_for(values)})")}:
-            self._total -= sum(crc for (crc,) in self._db.execute(f"SELECT crc {old}", values))
-            self._db.execute(f"DELETE {old}", values)
+        if (old := self._checksums(table, key, values)) is not None:
+            self._total -= old
+            for rows in _with_key(table, key):
+                self._db.execute(f"DELETE {rows}", values)
 
     def _insert(self, table: str, *row: object) -> None:
         """Unless a row has that key."""
-        self._total += self._write(f"INSERT OR IGNORE INTO {table}", row)
+        self._total += self._write("INSERT OR IGNORE", table, row)
 
-    def _write(self, verb: str, row: Sequence[object]) -> int:
+    def _checksums(self, table: str, key: str, values: Sequence[object]) -> int | None:
+        """The sum over the copies of that row, if there are any."""
+        total: int | None = self._db.execute(_summing(table, key), values).fetchone()[0]
+        return total
+
+    def _write(self, verb: str, table: str, row: Sequence[object]) -> int:
         """Returns the row's checksum, times the copies of it that were written."""
-        crc = zlib.crc32(_encode(row))
-        statements = {*_twice(f"{verb} VALUES ({marks_for(row)}, ?)")}
-        return crc * sum(self._db.execute(each, (*row, crc)).rowcount for each in statements)
+        row, copies = (*row, crc := zlib.crc32(_encode(row))), 0
+        for statement in _writing(verb, table, len(row)):
+            copies += self._cursor.execute(statement, row).rowcount
+        return crc * copies
 
 
 def marks_for(values: Sequence[object]) -> str:

@@ -90,6 +90,7 @@ class AlertTables(CheckedTables):
     def __init__(self, path: str) -> None:
         super().__init__(path, _SCHEMA)
         self._hour = 0  # in which digests were last renewed
+        self._changed_hours: set[int] = set()  # whose digests `add` has yet to drop
 
     def add(self, entries: Sequence[Entry]) -> None:
         with self._db:
@@ -105,6 +106,8 @@ class AlertTables(CheckedTables):
                 for told in step.gaps:
                     self._add_gap(told)
             self._end_lapsed_spells(step.time)
+            while self._changed_hours:
+                self._replace("digests#", "hour", self._changed_hours.pop(), None)
             if (hour := int(step.time // HOUR_S)) > self._hour:
                 self._renew_digests(hour)
             self._reach(entries[-1].number, entries[-1].data)
@@ -327,11 +330,13 @@ class AlertTables(CheckedTables):
         known = self._spell(name := version.key)
         spell = version.after(known) if known else version
         self._replace("spells#", "name", name, _encode(spell))
-        self._delete("open_spells#", "name", name)
-        if not spell.ending:
-            self._insert("open_spells#", name, spell.last_seen)
-        self._insert("begun#", hour := int(spell.since // HOUR_S), name)
-        self._replace("digests#", "hour", hour, None)
+        if spell.ending:
+            self._delete("open_spells#", "name", name)
+        else:
+            self._replace("open_spells#", "name", name, spell.last_seen)
+        self._changed_hours.add(hour := int(spell.since // HOUR_S))
+        if not known:
+            self._insert("begun#", hour, name)
         operators = spell.operators
         added = operators - known.operators if known else operators
         is_same_span = known and known.until == spell.until
