@@ -57,7 +57,7 @@ def forerunners(scene: Scene, middle: Array, radius_km: float, since: float) -> 
 
 def _trials(scene: Scene, seed: int, free: Array) -> Iterator[tuple[float, Array]]:
     free = free & scene.is_witnessed & (scene.is_spoofed | scene.is_counted)
-    if not free[seed]:
+    if not free[seed] or _is_alone(scene, seed, free):
         return
     census, spared = scene.census, scene.spared
     is_near = np.zeros(len(census.aircraft), bool)
@@ -95,6 +95,13 @@ def _trials(scene: Scene, seed: int, free: Array) -> Iterator[tuple[float, Array
     yield _Circles(scene, seed, scene.heard, others_km, count).densest(free, STEADY_SHARE)
 
 
+def _is_alone(scene: Scene, seed: int, free: Array) -> bool:
+    """Whether no circle round it holds another. That spares most spells a look at the traffic."""
+    others = free & (np.arange(len(free)) != seed)
+    every = scene.struck, scene.present, scene.heard
+    return not any((length(places[others] - places[seed]) <= REACH_KM).any() for places in every)
+
+
 class _Circles:
     """Those round one spell. `spared_km` has the distances of the near ones among the `spared`."""
 
@@ -117,6 +124,8 @@ class _Circles:
         chosen &= ~self._is_wingman
         chosen[self._seed] = True
         rows = np.flatnonzero(chosen & (self._away_km <= REACH_KM))
+        if len(rows) == 1:
+            return 1.0, rows
         rows = rows[np.argsort(self._away_km[rows], kind="stable")]
         away_km = self._away_km[self._scene.one_each(rows)]
         struck = np.arange(1, len(away_km) + 1)

@@ -191,9 +191,9 @@ class Spells:
 
     def _take_stretches(self, stretches: Iterable[Stretch]) -> None:
         by_aircraft: dict[tuple[str, Effect], list[Followed]] = {}
-        for each in self.followed.values():
-            by_aircraft.setdefault((each.spell.aircraft, each.spell.effect), []).append(each)
         for stretch in stretches:
+            for each in () if by_aircraft else self.followed.values():  # most ticks have none
+                by_aircraft.setdefault((each.spell.aircraft, each.spell.effect), []).append(each)
             effect: Effect = "degraded" if stretch.run["degraded"] else "no_fix"
             name = f"{stretch.run['aircraft']:06x}", effect
             self._take_stretch(stretch, *name, by_aircraft.setdefault(name, []))
