@@ -176,6 +176,30 @@ def test_only_a_follower_listens_for_new_records_and_only_while_it_follows(monke
     simulate(scenario, 0)
 
 
+def test_a_poll_asks_one_replica_and_finds_an_unannounced_entry_past_a_stale_one(monkeypatch):
+    fetch, asked = FakeLane.fetch, []
+
+    async def stale_on_a(lane, replica, start, limit):
+        asked.append(replica)
+        return [] if replica == "a" else await fetch(lane, replica, start, limit)
+
+    async def scenario(world):
+        writer = await (await world.store("b").log("bulk")).take_over()
+        await writer.append(b"first")
+        async with aclosing((await world.store("a").log("bulk")).follow(1)) as entries:
+            await anext(entries)
+            await asyncio.sleep(0.1)
+            monkeypatch.setattr(FakeLane, "fetch", stale_on_a)
+            waiting = asyncio.create_task(anext(entries))
+            await asyncio.sleep(0.8)
+            assert 0 < len(asked) <= 2 * 2  # each lane has been polled twice at most
+            await writer.append(b"second")
+            assert (await asyncio.wait_for(waiting, 3)).data == b"second"
+
+    monkeypatch.setattr(FakeLane, "listen", lambda _: asyncio.sleep(0))
+    simulate(scenario, 0)
+
+
 @pytest.mark.parametrize("is_far", [False, True])
 def test_only_what_comes_from_another_data_centre_is_rationed(is_far, monkeypatch):
     async def scenario(world):

@@ -10,6 +10,7 @@ import math
 from collections import deque
 from collections.abc import AsyncGenerator, Coroutine, Iterator, Sequence
 from contextlib import nullcontext
+from functools import partial
 from typing import Any, Final, NamedTuple, Protocol
 
 from skywatch.base.errors import FormatError, SkywatchError
@@ -144,15 +145,17 @@ class Reader:
             waiting = min(limit, lane.known - position)
             is_bulky, backlog = waiting > _NEAR_ENTRIES, waiting > _BACKLOG_RECORDS
             patience_s = max(stagger_s, _BACKLOG_STAGGER_S if backlog else lane.stagger_s)
-            replicas = lane.replicas()
-            if waited_s == _POLL_S[-1] and lane.known <= position and replicas:
-                replicas = [replicas[next(polls) % len(replicas)]]  # an idle lane's, in turn
-            elif (
-                waited_s and lane.known <= position and self._is_listening
-            ):  # a notice would have come
-                replicas[1:] = itertools.filterfalse(lane.is_far, replicas[1:])
+            replicas, is_idle = lane.replicas(), waited_s == _POLL_S[-1]
+            # A notice would have come, so one replica's word will do. They take turns.
+            is_poll = lane.known <= position and bool(is_idle or (waited_s and self._is_listening))
+            if is_poll and replicas:
+                if not is_idle:
+                    replicas[1:] = itertools.filterfalse(lane.is_far, replicas[1:])
+                turn = next(polls) % len(replicas)
+                replicas = replicas[turn:] + replicas[:turn]
             async with lane.turns if is_bulky else nullcontext():
-                run = begun or await self._fetch(lane, replicas, position, limit, patience_s)
+                fetch = partial(self._fetch, lane, replicas, position, limit, patience_s)
+                run = begun or await fetch(is_poll=is_poll)
             self._dry = self._dry - {lane} if run else self._dry | {lane}
             if len(self._dry) == len(self._batches):  # so a range has yet to be written
                 await self._listen()
@@ -235,9 +238,19 @@ class Reader:
             await emptied.wait()
 
     async def _fetch(
-        self, lane: Lane, replicas: list[str], position: int, limit: int, stagger_s: float
+        self,
+        lane: Lane,
+        replicas: list[str],
+        position: int,
+        limit: int,
+        stagger_s: float,
+        *,
+        is_poll: bool,
     ) -> list[Placed] | None:
-        """Records that follow `position` with nothing of use missing, from whichever replica."""
+        """Records that follow `position` with nothing of use missing, from whichever replica.
+
+        A poll ends at the first that has none, unless a notice has come meanwhile.
+        """
         gapped, lagging = [], []
 
         async def ask(replica: str) -> list[Placed] | None:
@@ -250,6 +263,8 @@ class Reader:
                 if not follows and not self._may_jump_to(placed.record):
                     break
                 run.append(placed)
+            if found == [] and is_poll and lane.known <= position:
+                return []
             if found and not run:
                 gapped.append(replica)
             elif found == [] and not lane.is_far(replica):
