@@ -78,6 +78,39 @@ def test_an_idle_machine_is_cleared_if_all_are_woken_late_alike(tmp_path, monkey
     simulate(scenario, seed)
 
 
+@pytest.mark.parametrize(
+    ("stolen", "found"), [((6, 1, 0), "host"), ((3, 0, 0), None), ((6, 5, 7), None)]
+)
+def test_a_machine_is_slow_if_its_host_alone_takes_much_of_its_time(
+    tmp_path, monkeypatch, stolen, found
+):
+    """In tenths. Its wake-ups are on time, as they are when the host's turns are short."""
+    shares = dict(zip("abc", stolen, strict=True))
+
+    def ticks():
+        share, passed = shares.get(asyncio.current_task().get_name(), 0), round(10 * now())
+        return [(10 - share) * passed, *[0] * 6, share * passed]
+
+    async def watch(world, machine, watchers):
+        asyncio.current_task().set_name(machine)
+        links = SimpleNamespace(slow=frozenset(), all={}, domains={m: m for m in "abc"})
+        links.access = SimpleNamespace(computing={})
+        store = SimpleNamespace(bus=world.store(machine).bus, links=links)
+        watchers[machine] = slowness.Slowness(store, machine, tmp_path, lambda: False)
+        await watchers[machine].watch()
+
+    async def scenario(world):
+        watchers = {}
+        async with background(*(watch(world, machine, watchers) for machine in "abc")):
+            await asyncio.sleep(5)
+        assert [watchers[machine].judge.cause for machine in "abc"] == [found, None, None]
+
+    assert len(slowness._ticks()) == 8 and sum(slowness._ticks()) > 0
+    monkeypatch.setattr(slowness, "_ticks", ticks)
+    monkeypatch.setattr(slowness.time, "process_time", lambda: 0.0)
+    simulate(scenario, 0)
+
+
 @pytest.mark.parametrize("others", [(), (SLOW, SLOW)])
 def test_no_machine_is_slow_unless_the_others_are_quicker(others):
     assert set(causes([SLOW] * 20, others)) == {None}

@@ -36,6 +36,7 @@ _ONE_IN: Final = 8  # machines may be slow at once
 _SILENT_S: Final = 10.0
 _SUBJECT: Final = "slowness"
 _SYNC_FILE: Final = "sync-probe"
+_PROCESSOR_TIMES: Final = Path("/proc/stat")
 
 _log = structlog.get_logger()
 
@@ -44,10 +45,13 @@ class Delays(msgspec.Struct, frozen=True, array_like=True):
     processor: float = 0.0
     network: float = 0.0
     disk: float = 0.0
+    host: float = 0.0
 
 
-SLOW: Final = Delays(processor=0.012, network=0.25, disk=0.15)
-"""In being woken, in queues on the way to the best-connected peer, and in one sync."""
+SLOW: Final = Delays(processor=0.012, network=0.25, disk=0.15, host=0.4)
+"""In being woken, in queues on the way to the best-connected peer, in one sync, and in each second
+of a virtual machine's cores. A host that takes those in short turns makes no wake-up late."""
+_ONLY_UNDER_LOAD: Final = ("network", "host")
 
 
 class _News(msgspec.Struct, frozen=True, array_like=True):
@@ -79,12 +83,12 @@ class Judge:
             self.cause, self._well_looks = None, self._well_looks + 1
 
     def _convict(self, cause: str) -> None:
-        """A narrow link's queue goes with its load. So after each relapse it is tried later."""
-        if cause == "network" and not self.cause:
+        """Some delays go when the work does. So after each relapse it is tried later."""
+        if cause in _ONLY_UNDER_LOAD and not self.cause:
             relapse = self._patience and self._well_looks < _RELAPSE_LOOKS
             self._patience = min(2 * self._patience, _MOST_PATIENCE) if relapse else 2 * WELL_LOOKS
         self.cause, self._well_looks = cause, 0
-        self._probation = self._patience if cause == "network" else 0
+        self._probation = self._patience if cause in _ONLY_UNDER_LOAD else 0
 
 
 class Slowness:
@@ -96,6 +100,7 @@ class Slowness:
         self._trips_s = defaultdict[str, deque[float]](lambda: deque(maxlen=_FLOOR_LOOKS))
         self._syncing: asyncio.Task[None] | None = None
         self._sync_began = self._sync_s = 0.0
+        self._ticks = _ticks()
 
     async def watch(self) -> None:
         bus, clock = self._store.bus, asyncio.get_running_loop().time
@@ -104,7 +109,8 @@ class Slowness:
                 # All do while any is slow, since the mean of several naps exceeds a typical one.
                 closely = self._busy() or bool(self._store.links.slow)
                 woken_late_s = await _woken_late_s(_NAPS if closely else 1)
-                delays = Delays(woken_late_s, self._queueing_s(), self._disk_s(clock(), closely))
+                disk_s = self._disk_s(clock(), closely)
+                delays = Delays(woken_late_s, self._queueing_s(), disk_s, self._stolen_s())
                 for message in inbox.drain():
                     news = msgspec.msgpack.decode(message.data, type=_News)
                     self._heard[news.machine] = clock(), news
@@ -141,6 +147,11 @@ class Slowness:
                 delays_s.append(statistics.median(trips_s) - min(self._trips_s[name]))
         return min(delays_s, default=0.0)
 
+    def _stolen_s(self) -> float:
+        before, self._ticks = self._ticks, _ticks()
+        *spent, stolen = (now - then for now, then in zip(self._ticks, before, strict=True))
+        return stolen / max(sum(spent) + stolen, 1)
+
     def _disk_s(self, now: float, try_again: bool) -> float:
         if self._syncing and not self._syncing.done():
             return now - self._sync_began
@@ -162,6 +173,13 @@ class Slowness:
                 self._sync_s = time.monotonic() - began
             finally:
                 os.close(file)
+
+
+def _ticks() -> list[int]:
+    """How all cores have spent their time. The last figure is what a host has taken from them."""
+    with suppress(OSError), _PROCESSOR_TIMES.open("rb") as file:
+        return [*map(int, file.readline().split()[1:9])]
+    return [0] * 8
 
 
 async def _woken_late_s(naps: int) -> float:
