@@ -1,6 +1,8 @@
 """Imports run one way between the folders, as docs/architecture.md lists them."""
 
 import ast
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -38,3 +40,11 @@ def test_no_folder_imports_one_above_it(package):
         if name.startswith(tuple(f"{package}.{above}." for above in layers[:depth]))
     ]
     assert not upward
+
+
+def test_the_processes_that_every_machine_runs_start_without_numba():
+    modules = "cli.serve", "cluster.runtime", "cluster.keeper", "history.archive.node"
+    script = "".join(f"import skywatch.{name}\n" for name in modules)
+    script += "import sys\nprint(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert "skywatch.cluster.keeper" in loaded and not {"numba", "pyarrow"} & {*loaded}

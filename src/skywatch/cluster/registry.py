@@ -15,7 +15,6 @@ if TYPE_CHECKING:
     from skywatch.core.model.sites import Sites
 
 from skywatch.cluster.config import Layout
-from skywatch.core.engine.outcome import COARSEST_CLEAN_KM
 
 FORMAT: Final = "registry/1"
 COARSEST_RESOLUTION_KM: Final = 100.0
@@ -121,6 +120,8 @@ class Operator(msgspec.Struct, frozen=True):
     @property
     def coarsest_clean_km(self) -> float:
         """The limit in force: its own, unless the engine's is finer."""
+        from skywatch.core.engine.outcome import COARSEST_CLEAN_KM  # which loads Numba
+
         return min(self.resolution_km, COARSEST_CLEAN_KM)
 
     def fleet(self) -> "Fleet | None":
