@@ -6,6 +6,7 @@ from typing import Final
 
 from prometheus_client import Gauge
 
+from skywatch.base.rhythm import sleep_in_step
 from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.config import AUTHORITY_KEY, Config, NodeSpec
 from skywatch.cluster.health import UNFIT
@@ -66,7 +67,7 @@ def _keeper_of(store: Store, config: Config, machine: str, way: RightOfWay) -> K
 
 async def _show_ailment(node: Node, find: Callable[[], str | None]) -> None:
     while True:
-        await asyncio.sleep(1)
+        await sleep_in_step(1)
         node.facts.pop(UNFIT, None)
         if found := find():
             node.facts[UNFIT] = found
@@ -74,7 +75,7 @@ async def _show_ailment(node: Node, find: Callable[[], str | None]) -> None:
 
 async def _show_links(node: Node) -> None:
     while True:
-        await asyncio.sleep(1)
+        await sleep_in_step(1)
         distances_s = node.store.links.distances_s
         _ROUND_TRIP.clear()
         for datacenter, trip_s in distances_s.items():

@@ -11,6 +11,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Final, Self
 
+from skywatch.base.rhythm import sleep_in_step
+
 LATE_S: Final = 1.3
 """Short of the lag at which operators are told of a delay."""
 PATIENCE_S: Final = 20.0
@@ -37,7 +39,7 @@ class RightOfWay:
         try:
             while self._lock is not None:
                 self.claim(is_late())
-                await asyncio.sleep(_CLAIM_S)
+                await sleep_in_step(_CLAIM_S)
         finally:
             self.claim(False)
 

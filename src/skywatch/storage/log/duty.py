@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from typing import Final, NamedTuple
 
+from skywatch.base.rhythm import sleep_in_step
 from skywatch.storage.log.bus import Bus, Inbox
 from skywatch.storage.log.log import Log
 from skywatch.storage.log.writer import Fenced, Writer
@@ -30,6 +31,7 @@ RECOVERY_S: Final = 1.5  # its time to resume once the lanes work, as it may not
 HEAD_START_S: Final = 1.0
 
 _WAITING_S: Final = 0.5  # a writer that has waited this long for storage is not itself slow
+_HEARING_S: Final = 0.02  # a standby on the writer's clock listens this long after each heartbeat
 _FENCING_S: Final = 1.5  # is not called off, as the writer may already have stopped
 _BEAT: Final = struct.Struct("<QQBf??")
 _CALL: Final = struct.Struct("<B?")  # a standby's rank, and whether it is fit to take over
@@ -174,7 +176,7 @@ class Duty:
                 if attempt:
                     attempt.cancel()
                     attempt = None
-                await asyncio.sleep(self._beat_s)
+                await sleep_in_step(self._beat_s, after_s=_HEARING_S)
             assert attempt
             return attempt.result()
         finally:
@@ -261,7 +263,7 @@ class Duty:
             heartbeat = _BEAT.pack(writer.epoch, writer.last, self._rank, *state)
             if self._bus.connected:  # a writer that can only send must not hold its standby back
                 await self._bus.publish(self._subject, heartbeat, redundant=True)
-            await asyncio.sleep(self._beat_s)
+            await sleep_in_step(self._beat_s)
             self._newest(inbox)
             beats += 1
             if beats == SECURE_BEATS:

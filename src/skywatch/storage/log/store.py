@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import Final, Self
 
+from skywatch.base.rhythm import sleep_in_step
 from skywatch.storage.log.access import Access
 from skywatch.storage.log.bus import Bus
 from skywatch.storage.log.jetstream.bus import NatsBus
@@ -99,7 +100,7 @@ class Store:
         """A look costs each lane's leader a request, so it is rare while nothing has happened."""
         calm_looks = 0
         while machine := self._machine:
-            await asyncio.sleep(_PLACEMENT_S)
+            await sleep_in_step(_PLACEMENT_S)
             calm_looks = calm_looks + 1 if self.links.is_calm and not self.problem() else 0
             if calm_looks < _CALM_LOOKS or calm_looks % _CALM_LOOKS == 0:
                 await self._placer.improve(self._writers(), machine)

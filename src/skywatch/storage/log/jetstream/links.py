@@ -17,6 +17,7 @@ from typing import Final
 
 import msgspec
 
+from skywatch.base.rhythm import sleep_in_step
 from skywatch.base.spreading import interleaved
 from skywatch.storage.log.access import REPLICAS, Access
 from skywatch.storage.log.jetstream.distances import LONGEST_ROUND_TRIP_S, remeasured
@@ -142,7 +143,7 @@ class Links:
             if len(self.all) > REPLICAS:
                 await asyncio.sleep(_REPORT_S)
                 await self._tell(report)
-            await asyncio.sleep(_REPORT_S - PROBE_S)
+            await sleep_in_step(_REPORT_S - PROBE_S, every_s=_REPORT_S, after_s=-PROBE_S)
 
     async def _tell(self, report: bytes) -> None:
         for link in self.usable()[:1]:

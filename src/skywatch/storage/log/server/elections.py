@@ -15,6 +15,7 @@ from typing import Final
 
 from nats.aio.client import Client
 
+from skywatch.base.rhythm import sleep_in_step
 from skywatch.storage.log.access import SYSTEM, Server
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.links import Links
@@ -73,7 +74,7 @@ async def _watch(client: Client, links: Links, machine: str) -> None:
         looks_at = clock() + (0 if terms else next(pauses))
         await asyncio.sleep(_LOOK_S)
         while clock() < looks_at and links.is_calm:
-            await asyncio.sleep(2 * _LOOK_S)
+            await sleep_in_step(2 * _LOOK_S)
 
 
 async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, int]:

@@ -16,6 +16,7 @@ import msgspec
 import psutil
 import structlog
 
+from skywatch.base.rhythm import sleep_in_step
 from skywatch.storage.log.access import SYSTEM
 from skywatch.storage.log.jetstream.chatter import Chatter
 from skywatch.storage.log.jetstream.connection import BROKEN, Connection, connection
@@ -111,7 +112,7 @@ class Keeper:
         """While this machine is slow. A log's writer moves the leaders of its own lanes."""
         links = self._store.links
         while True:
-            await asyncio.sleep(_LOOK_S)
+            await sleep_in_step(_LOOK_S)
             groups = await lane_groups(links) if self._machine in links.slow else None
             for name, group in (groups or {}).items():
                 led = group and group.leader == self._machine and name.endswith("_ledger")
@@ -124,7 +125,7 @@ class Keeper:
         chatter = Chatter(self._nudge_servers, lambda: is_bursty)
         try:
             while True:
-                await asyncio.sleep(_LOOK_S)
+                await sleep_in_step(_LOOK_S)
                 before, is_bursty = written, False
                 if any(link.is_far for link in links.all.values()) and (server := self._server()):
                     with suppress(psutil.Error):
@@ -149,12 +150,12 @@ class Keeper:
                         self._awaited = obstacle
                     joined = server
                 self._awaited = None
-            await asyncio.sleep(_LOOK_S / 4)
+            await sleep_in_step(_LOOK_S / 4)
 
     async def bar_damaged(self) -> None:
         candidacy = Candidacy(self._store.links, self._machine, self.disk)
         while True:
-            await asyncio.sleep(_LOOK_S / 2)
+            await sleep_in_step(_LOOK_S / 2)
             if self.disk.damaged() and self._system and (server := self._server()):
                 with suppress(psutil.NoSuchProcess, FileNotFoundError, *BROKEN):
                     await candidacy.step(self._system, server)
@@ -163,7 +164,7 @@ class Keeper:
         """While another server is away, since it would copy any hole here on its return."""
         links, settled = self._store.links, dict[str, tuple[int, int]]()
         while True:
-            await asyncio.sleep(2 * _LOOK_S)
+            await sleep_in_step(2 * _LOOK_S)
             if links.is_calm or not self._system or self._is_copying():
                 continue
             with suppress(*BROKEN):
@@ -187,7 +188,7 @@ class Keeper:
                 checking = asyncio.create_task(self._check_all(server))
                 try:
                     while self._server() == server and not checking.done():
-                        await asyncio.sleep(_LOOK_S)
+                        await sleep_in_step(_LOOK_S)
                 finally:
                     if not checking.cancel():
                         checking.result()
@@ -210,7 +211,7 @@ class Keeper:
                 _log.warning("restarting storage to mend it", damaged=damaged, stuck=stuck)
                 self._witness.restart(server)
                 while self._server() == server:
-                    await asyncio.sleep(_LOOK_S)
+                    await sleep_in_step(_LOOK_S)
 
     async def _give_up_damaged(self) -> None:
         """No replica can be copied from a damaged leader, and its mending waits until all are."""

@@ -12,6 +12,7 @@ from typing import Final
 
 from nats.aio.client import Client
 
+from skywatch.base.rhythm import sleep_in_step
 from skywatch.storage.log.access import SYSTEM
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.links import Links
@@ -28,7 +29,7 @@ _LOOK_S: Final = 1.0
 async def leap_past_absentees(links: Links, machine: str) -> None:
     """For the lanes that this machine leads, in a cluster of data centres."""
     while True:
-        await asyncio.sleep(_LOOK_S)
+        await sleep_in_step(_LOOK_S)
         if links.domains.get(machine, machine) != machine and _away(links):
             with suppress(*BROKEN):
                 async with connection(links.access, links.all[machine].server, SYSTEM) as client:
