@@ -6,6 +6,7 @@ archiver holds a segment, which it sends after the files are synced.
 
 import asyncio
 import contextlib
+import functools
 from typing import Final
 
 import msgspec
@@ -20,6 +21,7 @@ from skywatch.storage.log.jetstream.keepers import COPYING, ask_keeper
 
 REPORT_S: Final = 2.0
 _SILENT_REPORTS: Final = 3.5
+_LINES_KEPT: Final = 128  # more than the segments that can be pending
 _SUBJECT: Final = "archive.report"
 
 
@@ -32,6 +34,23 @@ class Report(msgspec.Struct, frozen=True):
     refilling: bool = False  # it lacks old segments
 
 
+class _Roster:
+    """What follows from one layout. Every archiver asks it several times for each report."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.layout, self.archivers, domains = layout, layout.archivers, layout.archive_domains
+        self.domains = {each.name: domains[each.machine] for each in self.archivers}
+        storing, everyone = layout.servers, layout.with_role(Role.ARCHIVER)
+        self.quiet = {each.name for each in everyone if each.machine not in storing}
+        self.line = functools.lru_cache(_LINES_KEPT)(self._line)
+
+    def _line(self, number: int | None) -> list[str]:
+        line = self.archivers
+        if number is not None and len(line) > COPIES:
+            line = ranked(line, number, self.layout.places)
+        return [archiver.name for archiver in line]
+
+
 class Backlog:
     def __init__(self, node: Node, catalogue: Catalogue, folder: Folder, newest: Segment) -> None:
         self._node, self._catalogue, self._folder = node, catalogue, folder
@@ -40,22 +59,27 @@ class Backlog:
         self.own = Report(node.name, newest.archived)
         self._heard: dict[str, tuple[float, Report]] = {}  # each with the time that it lapses
         self._unheard = _now() + _SILENT_REPORTS * REPORT_S, Report("")
-        self._layout: Layout | None = None
-        self._quiet: set[str] = set()  # in that layout, the archivers of machines that only compute
+        self._known_roster = _Roster(node.newest_layout)
         self._changed, self._to_tell = asyncio.Event(), asyncio.Event()
 
     @property
     def archived(self) -> int:
         return self.own.archived
 
+    @property
+    def _roster(self) -> _Roster:
+        if (layout := self._node.newest_layout) is not self._known_roster.layout:
+            self._known_roster = _Roster(layout)
+        return self._known_roster
+
     def archivers(self) -> list[NodeSpec]:
-        return self._node.newest_layout.archivers
+        return self._roster.archivers
 
     def holders(self, number: int) -> int:
         """Those that could fail together count as one."""
         names = {report.archiver for report in self._reports() if number in report.held}
-        domains = self._node.newest_layout.archive_domains
-        return len({domains[each.machine] for each in self.archivers() if each.name in names})
+        domains = self._roster.domains
+        return len({domains[name] for name in names if name in domains})
 
     def is_silent(self, archiver: str) -> bool:
         return self._heard.get(archiver, self._unheard)[0] <= _now()
@@ -91,10 +115,7 @@ class Backlog:
 
         Where all hold everything, the first always writes, and the others never load the encoder.
         """
-        line = self.archivers()
-        if number is not None and len(line) > COPIES:
-            line = ranked(line, number, self._node.newest_layout.places)
-        names = [archiver.name for archiver in line]
+        names = self._roster.line(number)
         if self.own.fit and self._node.name in names:
             names = names[: names.index(self._node.name)]
         return sum(report.fit and report.archiver in names for report in self._reports())
@@ -155,13 +176,9 @@ class Backlog:
         So the more machines only compute, the more seldom each of theirs reports. But
         nobody else writes a segment until its writer's report has lapsed.
         """
-        layout = self._node.newest_layout
-        if layout is not self._layout:
-            storing, archivers = layout.servers, layout.with_role(Role.ARCHIVER)
-            self._layout = layout
-            self._quiet = {each.name for each in archivers if each.machine not in storing}
-        is_quiet = report.archiver in self._quiet and not report.writing
-        return REPORT_S * (max(len(self._quiet) / COPIES, 1) if is_quiet else 1)
+        quiet = self._roster.quiet  # those of machines that only compute
+        is_quiet = report.archiver in quiet and not report.writing
+        return REPORT_S * (max(len(quiet) / COPIES, 1) if is_quiet else 1)
 
     def _reports(self) -> list[Report]:
         now = _now()
