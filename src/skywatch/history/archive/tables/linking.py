@@ -28,6 +28,8 @@ _SLOTS_PER_S: Final = 2.5  # a little more than an aircraft sends
 _FIELDS: Final = ("receiver_row", *(RECEPTION.names or ()))
 _HashTable: TypeAlias = tuple[Array, Array, Array, np.uint64]
 """Heads, bodies, slots that each hold a row of those or -1, and the hash's multiplier."""
+_Lists: TypeAlias = tuple[Array, Array, Array]
+"""The ids that verdicts name, the row that each would have, and how many each verdict names."""
 
 
 def link(
@@ -39,7 +41,8 @@ def link(
     """
     heads, bodies = heads_and_bodies(verdicts["frame"])
     owners = _owners(receptions, heads, bodies)
-    used, implied = _implied_lists(receptions["id"].copy(), owners, verdicts["receptions"])
+    firsts = first_ids(receptions)
+    used, implied = _implied_lists(receptions, firsts, owners, verdicts["receptions"])
     pointed_at = np.zeros(len(verdicts) + 1, bool)  # the last takes those with no owner
     pointed_at[owners] = True
     order, messages = _arranged(verdicts, heads & 0xFFFFFF, pointed_at[:-1])
@@ -50,11 +53,13 @@ def link(
         order
     )
 
-    return _pieces(receptions, owners, np.append(messages, 0), used), verdicts
+    return _pieces(receptions, firsts, owners, np.append(messages, 0), used), verdicts
 
 
-def _pieces(receptions: Array, owners: Array, messages: Array, used: Array) -> Iterator[pa.Table]:
-    order, firsts, clock = by_receiver(receptions), first_ids(receptions), 0
+def _pieces(
+    receptions: Array, firsts: Array, owners: Array, messages: Array, used: Array
+) -> Iterator[pa.Table]:
+    order, clock = by_receiver(receptions), 0
     for rows in np.array_split(order, len(order) // _PIECE_ROWS + 1):
         own = (pointers := owners.take(rows)) < 0
         plain = columns_of(receptions, rows, without=("id", "head", "body"))
@@ -156,29 +161,49 @@ def _slot(head: np.uint32, body: np.uint64, table: _HashTable) -> int:
     return slot
 
 
-def _implied_lists(ids: Array, owners: Array, lists: pa.ChunkedArray) -> tuple[Array, Array]:
+def _implied_lists(
+    receptions: Array, firsts: Array, owners: Array, lists: pa.ChunkedArray
+) -> tuple[Array, Array]:
     """Which receptions to mark as used, and which verdicts' lists those marks give."""
-    used = np.zeros(len(ids), bool)
-    if not len(ids):
-        return used, np.zeros(len(lists), bool)
-    named, namers = pc.list_flatten(lists).to_numpy(), pc.list_parent_indices(lists).to_numpy()
-    places = _places(ids, named)
-    fits = (ids[places] == named) & (owners[places] == namers)
-    fits[1:] &= (namers[1:] != namers[:-1]) | (named[1:] > named[:-1])
-    implied = np.bincount(namers[~fits], minlength=len(lists)) == 0
-    used[places[implied[namers]]] = True
+    used, implied = np.zeros(len(receptions), bool), np.zeros(len(lists), bool)
+    if len(receptions):
+        named = pc.list_flatten(lists).to_numpy().astype(np.int64)
+        counts = pc.list_value_length(lists).fill_null(0).to_numpy().astype(np.int64)
+        starts = np.append(0, np.flatnonzero(firsts[1:] != firsts[:-1]) + 1)
+        _find_places(firsts[starts], starts, named, places := np.empty_like(named))
+        _mark(receptions, owners, (named, places, counts), used, implied)
     return used, implied
 
 
-def _places(ids: Array, wanted: Array) -> Array:
+@kernel
+def _find_places(firsts: Array, starts: Array, wanted: Array, places: Array) -> None:
     """Where each wanted id is, if it is there at all.
 
     Ids come in runs, one for each entry. Searching among those stays in the processor's cache.
     """
-    starts = np.append(0, np.flatnonzero(np.diff(ids) != 1) + 1)
-    run = np.searchsorted(ids[starts], wanted, "right") - 1
-    places: Array = (starts - ids[starts])[run] + wanted
-    return places.clip(0, len(ids) - 1)
+    for row, number in enumerate(wanted):
+        run, count = 0, len(firsts)
+        while count > 1:
+            half = count // 2
+            run += half * (firsts[run + half] <= number)
+            count -= half
+        places[row] = starts[run] + number - firsts[run]
+
+
+@kernel
+def _mark(receptions: Array, owners: Array, lists: _Lists, used: Array, implied: Array) -> None:
+    named, places, counts = lists
+    end = 0
+    for verdict, count in enumerate(counts):
+        start, end, fits = end, end + count, True
+        for row in range(start, end):
+            place = places[row]
+            fits = fits and 0 <= place < len(owners) and owners[place] == verdict
+            fits = fits and receptions[place].id == named[row]
+            fits = fits and (row == start or named[row] > named[row - 1])
+        implied[verdict] = fits
+        for row in range(start, end if fits else start):
+            used[places[row]] = True
 
 
 def _arranged(verdicts: pa.Table, addresses: Array, needed: Array) -> tuple[Array, Array]:
@@ -213,12 +238,12 @@ def _number(rows: Array, addresses: Array, slots: Array, messages: Array) -> Non
 
 def _own_frames(receptions: Array, own: Array) -> pa.Array:
     """`receptions` are the rows that `own` picks. The dictionary is sorted, and so compresses."""
-    coded = (
-        frame_column(receptions["head"], receptions["body"]).cast(pa.binary()).dictionary_encode()
-    )
-    order = pc.sort_indices(coded.dictionary).to_numpy()
-    indices = np.zeros(len(own), np.int32)
-    indices[own] = np.argsort(order)[coded.indices.to_numpy()]
-    return pa.DictionaryArray.from_arrays(
-        pa.array(indices, mask=~own), coded.dictionary.take(order)
-    )
+    heads, bodies = receptions["head"].copy(), receptions["body"].copy()
+    lasts = _owners(receptions, heads, bodies)
+    rows = np.flatnonzero(lasts == np.arange(len(lasts)))
+    rows = rows[np.lexsort((bodies[rows], heads[rows]))]
+    codes, indices = np.empty(len(lasts), np.int32), np.zeros(len(own), np.int32)
+    codes[rows] = np.arange(len(rows))
+    indices[own] = codes[lasts]
+    frames = frame_column(heads[rows], bodies[rows]).cast(pa.binary())
+    return pa.DictionaryArray.from_arrays(pa.array(indices, mask=~own), frames)

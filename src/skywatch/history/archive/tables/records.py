@@ -7,22 +7,38 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from skywatch.base.jit import Array
+from skywatch.base.cache import prefetch
+from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
 from skywatch.history.archive.tables.entries import Row
 
 _BLOCK_ROWS: Final = 8192  # few enough to stay in the cache while their fields are taken apart
+_AHEAD: Final = 16  # rows
 
 
 def columns_of(records: Array, order: Array, without: Collection[str] = ()) -> dict[str, Array]:
     """In this order of rows. The field `receiver` is the column `receiver_row`."""
     names = [name for name in records.dtype.names or () if name not in without]
     columns = {_column_name(name): np.empty(len(order), records.dtype[name]) for name in names}
+    room = np.empty(min(len(order), _BLOCK_ROWS), records.dtype)
+    source, target = (_words(each) for each in (np.ascontiguousarray(records), room))
     for start in range(0, len(order), _BLOCK_ROWS):
-        block = records.take(order[start : start + _BLOCK_ROWS])
+        _gather(source, rows := order[start : start + _BLOCK_ROWS], target)
         for name, column in zip(names, columns.values(), strict=True):
-            column[start : start + _BLOCK_ROWS] = block[name]
+            column[start : start + _BLOCK_ROWS] = room[name][: len(rows)]
     return columns
+
+
+def _words(records: Array) -> Array:
+    return records.view(np.uint64).reshape(-1, records.itemsize // 8)
+
+
+@kernel
+def _gather(source: Array, rows: Array, target: Array) -> None:
+    for place, row in enumerate(rows):
+        prefetch(source[rows[min(place + _AHEAD, len(rows) - 1)]], 0, 1)
+        for word in range(source.shape[1]):
+            target[place, word] = source[row, word]
 
 
 def records_of(table: pa.Table, dtype: np.dtype[np.void]) -> Array:
@@ -38,14 +54,18 @@ def records_of(table: pa.Table, dtype: np.dtype[np.void]) -> Array:
 
 
 def by_receiver(records: Array) -> Array:
-    """An order that keeps each receiver's rows together, and in their order.
-
-    NumPy sorts 16-bit keys by radix, which is several times faster.
-    """
-    order = np.argsort(records["receiver"].astype(np.uint16), kind="stable")
-    if len(records) and records["receiver"].max() >> 16:
-        order = order[np.argsort((records["receiver"][order] >> 16).astype("u2"), kind="stable")]
+    """An order that keeps each receiver's rows together, and in their order."""
+    receivers = records["receiver"].astype(np.int64)
+    counts, order = np.bincount(receivers), np.empty(len(records), np.int64)
+    _line_up(receivers, counts.cumsum() - counts, order)
     return order
+
+
+@kernel
+def _line_up(receivers: Array, ends: Array, order: Array) -> None:
+    for row, receiver in enumerate(receivers):
+        order[ends[receiver]] = row
+        ends[receiver] += 1
 
 
 def entry_table(rows: Sequence[Row], arrays: Sequence[Array], key: str) -> pa.Table:
