@@ -4,8 +4,10 @@ One with a prelude is stored as it grows: two plain checkpoints and then entries
 after its length.
 """
 
+import io
 import secrets
 from collections.abc import Iterable, Iterator
+from itertools import chain
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -22,7 +24,7 @@ from skywatch.core.engine.snapshot import Keep, Snapshot
 from skywatch.core.engine.understudy import Prelude, Understudy
 from skywatch.core.intake.records import Batch
 from skywatch.formats.memos import PackedMemos, pack_memos, unpack_memos
-from skywatch.formats.planes import Planes, from_planes, to_planes
+from skywatch.formats.planes import Planes, from_planes, piece_starts, pieces_of
 from skywatch.formats.tick import Progress, decode_tick
 
 FORMAT: Final = "checkpoint/2"
@@ -67,11 +69,13 @@ class _Stored(msgspec.Struct, frozen=True):
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
     """A prelude's ticks are left to `encode_sequel`."""
-    return b"".join(encode_in_pieces(checkpoint))
+    entry = io.BytesIO()
+    entry.writelines(encode_in_pieces(checkpoint))
+    return entry.getvalue()
 
 
-def encode_in_pieces(checkpoint: Checkpoint) -> list[bytes | memoryview]:
-    """The same bytes. Copying them into fresh pages would take as long as compressing them."""
+def encode_in_pieces(checkpoint: Checkpoint) -> Iterable[bytes]:
+    """The same bytes, made as they are taken. Fresh pages for all would cost as much again."""
     if prelude := checkpoint.prelude:
         own = checkpoint._replace(prelude=None)
         both = own, own._replace(snapshot=prelude.rehearsal)
@@ -81,18 +85,23 @@ def encode_in_pieces(checkpoint: Checkpoint) -> list[bytes | memoryview]:
     rest, departed = checkpoint._replace(snapshot=snapshot._replace(**emptied)), snapshot.departed
     state, gone = (zstandard.compress(pack(FORMAT, part), 1) for part in (rest, departed))
     memos = pack_memos(snapshot.memos)
-    tables = {name: to_planes(getattr(snapshot, name), level) for name, level in _LARGE.items()}
+    gap: Any = msgspec.Raw(secrets.token_bytes(16))
+    fillings: list[Iterable[Any]] = [memos.pieces]
+    memos, tables = PackedMemos(memos.addresses, [gap] * len(memos.pieces)), {}
+    for name, level in _LARGE.items():
+        table = getattr(snapshot, name)
+        tables[name] = Planes(table[:0], len(table), [gap] * len(piece_starts(table)))
+        fillings.append(pieces_of(table, level))
     stored = _Stored(snapshot.carryover, memoryview(state), memoryview(gone), memos, tables)
-    return _pack_around(stored, [memos.pieces, *(each.pieces for each in tables.values())])
+    return _filled(pack(FORMAT, stored).split(bytes(gap)), chain(*fillings))
 
 
-def _pack_around(stored: _Stored, lists: list[list[Any]]) -> list[bytes | memoryview]:
-    """Packs it with a gap for each of the bytes in these lists, which it holds in this order."""
-    gap, fillings = secrets.token_bytes(16), [each for pieces in lists for each in pieces]
-    for pieces in lists:
-        pieces[:] = [msgspec.Raw(_BYTES_32 + len(each).to_bytes(4) + gap) for each in pieces]
-    pairs = zip(pack(FORMAT, stored).split(gap), [*fillings, b""], strict=True)
-    return [piece for pair in pairs for piece in pair]
+def _filled(parts: list[bytes], fillings: Iterable[bytes]) -> Iterator[bytes]:
+    """With one of these between each two parts, as MessagePack has bytes."""
+    for part, filling in zip(parts[:-1], fillings, strict=True):
+        yield part + _BYTES_32 + len(filling).to_bytes(4)
+        yield filling
+    yield parts[-1]
 
 
 def encode_sequel(entries: Iterable[bytes]) -> bytes:

@@ -10,9 +10,9 @@ import msgspec
 import numpy as np
 
 from skywatch.base.cache import lined_zeros
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
-from skywatch.core.engine.sequencing.identity.memos import MEMO, addresses_of
+from skywatch.core.engine.sequencing.identity.memos import MEMO
 from skywatch.formats.columns import Columns, compress, decompress
 
 PIECE_ROWS: Final = 1 << 16
@@ -27,23 +27,34 @@ class PackedMemos(msgspec.Struct, frozen=True, array_like=True):
 
 
 def pack_memos(memos: Array) -> PackedMemos:
-    pieces = [memos[start : start + PIECE_ROWS] for start in range(0, len(memos), PIECE_ROWS)]
-    has_any = lined_zeros((1 << _ADDRESS_BITS if pieces else 0,), bool, sparse=True)
-    for piece in pieces:
-        has_any[addresses_of(piece)] = True
-    addresses, places = np.flatnonzero(has_any), lined_zeros(has_any.shape, np.int32, sparse=True)
-    places[addresses] = np.arange(len(addresses))
-    return PackedMemos(addresses, [memoryview(_pack_piece(piece, places)) for piece in pieces])
+    places = lined_zeros((1 << _ADDRESS_BITS,), np.int32, sparse=True)
+    addresses = lined_zeros((len(memos),), np.int64, sparse=True)
+    count, pieces = 0, []
+    for start in range(0, len(memos), PIECE_ROWS):
+        piece = memos[start : start + PIECE_ROWS]
+        values = np.empty((2 + len(_PLAIN), len(piece)), np.int64)
+        count = _to_columns(piece, places, addresses, count, values)
+        pieces.append(memoryview(compress(Columns(values, np.full(len(values), len(piece))))))
+    return PackedMemos(addresses[:count].copy(), pieces)
 
 
 def unpack_memos(packed: PackedMemos) -> Array:
     return join([_unpack_piece(piece, packed.addresses) for piece in packed.pieces], MEMO)
 
 
-def _pack_piece(memos: Array, places: Array) -> bytes:
-    steps = np.diff(memos["key"] & (1 << _HASH_BITS) - 1, prepend=0)
-    columns = steps << 1 ^ steps >> 63, places[addresses_of(memos)], *map(memos.__getitem__, _PLAIN)
-    return compress(Columns(np.array(columns, np.int64), np.full(len(columns), len(memos))))
+@kernel
+def _to_columns(memos: Array, places: Array, addresses: Array, count: int, values: Array) -> int:
+    """Returns the new count of `addresses`. `places` has each one's place there, plus one."""
+    before = 0
+    for row, memo in enumerate(memos):
+        address, hashed = memo.key >> _HASH_BITS & 0xFFFFFF, memo.key & (1 << _HASH_BITS) - 1
+        if not places[address]:
+            addresses[count], count = address, count + 1
+            places[address] = count
+        step, before = hashed - before, hashed
+        values[0, row], values[1, row] = step << 1 ^ step >> 63, places[address] - 1
+        values[2, row], values[3, row], values[4, row] = memo.check, memo.value, memo.until
+    return count
 
 
 def _unpack_piece(data: memoryview, addresses: Array) -> Array:

@@ -10,10 +10,10 @@ from typing import Final
 
 import msgspec
 import numpy as np
-import zstandard
 from msgspec.structs import replace
 
 from skywatch.base import edition
+from skywatch.base.compression import compress, decompress
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.backlogs import Review, Taken
 from skywatch.core.engine.outcome import IncidentChange, Outcome, with_verdicts
@@ -133,7 +133,7 @@ def encode_tick(tick: SavedTick) -> bytes:
 
 def decode_tick(payload: bytes) -> SavedTick:
     stored = _stored(payload)
-    decisions = zstandard.decompress(stored.decisions)
+    decisions = decompress(stored.decisions)
     if stored.rest is None:
         outcome, routes = unpack(_PLAIN_DECISIONS_FORMAT, decisions, tuple[Outcome, Routes])
         return SavedTick(stored.progress, upgraded(outcome), routes)
@@ -167,11 +167,11 @@ def _frames(outcome: Outcome, routes: Routes) -> list[memoryview]:
 
 
 def _squeezed(form: str, value: object) -> memoryview:
-    return memoryview(zstandard.compress(pack(form, value), 1))
+    return memoryview(compress(pack(form, value)))
 
 
 def _rest(squeezed: memoryview) -> Outcome:
-    return unpack(_REST_FORMAT, zstandard.decompress(squeezed), Outcome)
+    return unpack(_REST_FORMAT, decompress(squeezed), Outcome)
 
 
 def _stored(payload: bytes) -> _Stored:

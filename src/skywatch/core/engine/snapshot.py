@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skywatch.base.jit import Array, kernel
-from skywatch.base.records import runs
+from skywatch.core.engine.copies import COPY
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing import pools
@@ -40,12 +40,11 @@ class Snapshot(NamedTuple):
 def take(roster: Roster, engine: str, spans: Array, now: float) -> Snapshot:
     sky = roster.sky
     slots = np.flatnonzero(sky.addresses != NONE)
-    messages = np.zeros(roster.open_messages, MESSAGE)
-    aircraft, pages = np.take(sky.aircraft, slots), np.empty(roster.written_pages, PAGE)
-    _flatten(sky, aircraft, messages, pages)
-    copy_rows = runs(messages["copies"], messages["count"])
-    copies, tags = np.take(sky.copies, copy_rows), sky.tags[copy_rows]
-    messages["older"] = messages["copies"] = 0  # links pack badly
+    messages, pages = np.empty(roster.open_messages, MESSAGE), np.empty(roster.written_pages, PAGE)
+    aircraft = np.take(sky.aircraft, slots)
+    count = _flatten(sky, aircraft, messages, pages)
+    copies, tags = np.empty(count, COPY), np.empty(count, sky.tags.dtype)
+    _flatten_copies(sky, messages, copies, tags)
     has_track = sky.tracks["generation"][slots] != 0
     rows, columns = np.nonzero(has_track)
     tracks = np.take(np.ravel(sky.tracks), 2 * slots[rows] + columns)
@@ -77,13 +76,17 @@ def restore(roster: Roster, snapshot: Snapshot, keep: Keep) -> None:
 
 
 @kernel
-def _flatten(sky: Sky, fleet: Array, messages: Array, pages: Array) -> None:
-    """In these copies of the aircraft's rows, the links to pages become counts of them."""
-    message_count = page_count = 0
+def _flatten(sky: Sky, fleet: Array, messages: Array, pages: Array) -> int:
+    """In these copies of the aircraft's rows, the links to pages become counts of them.
+
+    Returns how many copies the messages have.
+    """
+    message_count = page_count = copy_count = 0
     for aircraft in fleet:
         index, aircraft.newest = aircraft.newest, 0
         while index != NONE:
             messages[message_count] = sky.messages[index]
+            copy_count += sky.messages[index].count
             message_count, index = message_count + 1, sky.messages[index].older
         for chain, newest in enumerate(aircraft.pages):
             index, first = newest, page_count
@@ -92,6 +95,16 @@ def _flatten(sky: Sky, fleet: Array, messages: Array, pages: Array) -> None:
                 index, pages[page_count].older = sky.pages[index].older, 0
                 page_count += 1
             aircraft.pages[chain] = page_count - first
+    return copy_count
+
+
+@kernel
+def _flatten_copies(sky: Sky, messages: Array, copies: Array, tags: Array) -> None:
+    count = 0
+    for message in messages:
+        for row in range(message.copies, message.copies + message.count):
+            copies[count], tags[count], count = sky.copies[row], sky.tags[row], count + 1
+        message.older = message.copies = 0  # links pack badly
 
 
 @kernel

@@ -15,6 +15,7 @@ import zstandard
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
+from skywatch.base.transposing import transpose, transposed
 from skywatch.history.models import changes
 from skywatch.history.models.source import Source
 from skywatch.storage.log import Entry
@@ -165,7 +166,8 @@ def _patch(before: Array | None, array: Array) -> _Patch | None:
     if before is array:
         return None
     if before is None or not _alike(before, array):
-        return _Patch(array[:0], len(array), False, memoryview(_compressed(_bytes(array).T)))
+        whole = _compressed(transposed(_bytes(array)))
+        return _Patch(array[:0], len(array), False, memoryview(whole))
     columns, flags, flips = changes.between(_bytes(before), _bytes(array))
     if not len(columns):
         return None
@@ -185,6 +187,9 @@ def _apply(patch: _Patch, before: Array | None) -> Array:
     shape = patch.rows, *patch.like.shape[1:]
     array: Array = (np.empty if patch.relative else np.zeros)(shape, patch.like.dtype)
     rows = _bytes(array)
+    if not patch.relative and patch.columns is None:
+        transpose(_expanded(patch.planes).reshape(rows.shape[::-1]), rows)
+        return array
     if patch.relative:
         assert before is not None
         rows[:] = _bytes(before)

@@ -6,12 +6,13 @@ saves to its own disk, which only shortens a restart of both scorers, and may be
 
 import asyncio
 import struct
-import zlib
-from contextlib import aclosing, suppress
+from collections.abc import Iterator
+from contextlib import aclosing, contextmanager, suppress
 from pathlib import Path
-from typing import Final
+from typing import BinaryIO, Final
 
 import msgspec
+import xxhash
 
 from skywatch.base.errors import FormatError
 from skywatch.base.heap import give_memory_back
@@ -36,8 +37,9 @@ FEWEST_TICKS: Final = 25
 _ANSWER_S: Final = 3.0
 _SAVING_S: Final = 30.0
 LOCAL_FILE: Final = "checkpoint"
-_LOCAL_FORMAT: Final = b"local-checkpoint/2\n"
-LOCAL_HEADER: Final = struct.Struct(f"<{len(_LOCAL_FORMAT)}sQI")  # then its tick, and its CRC-32
+_LOCAL_FORMAT: Final = b"local-checkpoint/3\n"
+LOCAL_HEADER: Final = struct.Struct(f"<{len(_LOCAL_FORMAT)}sQI")  # then its tick, and a checksum
+_LOW: Final = 0xFFFF_FFFF  # of XXH3
 
 
 async def save(store: Store, shard: Shard, checkpoint: Checkpoint, *, fresh: bool) -> Bookmark:
@@ -63,23 +65,32 @@ def _read_local(folder: Path, after: int, last: int) -> Checkpoint | None:
         if form != _LOCAL_FORMAT or not after < tick <= last:
             return None
         entry = file.read()
-    return decode_checkpoint(entry) if zlib.crc32(entry) == checksum else None
+    return decode_checkpoint(entry) if xxhash.xxh3_64_intdigest(entry) & _LOW == checksum else None
 
 
-def write_local(folder: Path, *pieces: bytes | memoryview) -> None:
-    draft = folder / f"{LOCAL_FILE}.new"
-    with suppress(OSError):  # a full disk
-        with draft.open("wb") as file:
-            file.writelines(pieces)
-        sync(draft)
-        draft.replace(folder / LOCAL_FILE)
+def write_local(folder: Path, *pieces: bytes) -> None:
+    with suppress(OSError), _replacing_local(folder) as file:  # a full disk
+        file.writelines(pieces)
 
 
 def _save_local(folder: Path, checkpoint: Checkpoint) -> None:
-    pieces, checksum = encode_in_pieces(checkpoint), 0
-    for piece in pieces:
-        checksum = zlib.crc32(piece, checksum)
-    write_local(folder, LOCAL_HEADER.pack(_LOCAL_FORMAT, checkpoint.tick, checksum), *pieces)
+    hasher = xxhash.xxh3_64()
+    with suppress(OSError), _replacing_local(folder) as file:
+        file.seek(LOCAL_HEADER.size)
+        for piece in encode_in_pieces(checkpoint):
+            hasher.update(piece)
+            file.write(piece)
+        file.seek(0)
+        file.write(LOCAL_HEADER.pack(_LOCAL_FORMAT, checkpoint.tick, hasher.intdigest() & _LOW))
+
+
+@contextmanager
+def _replacing_local(folder: Path) -> Iterator[BinaryIO]:
+    draft = folder / f"{LOCAL_FILE}.new"
+    with draft.open("wb") as file:
+        yield file
+    sync(draft)
+    draft.replace(folder / LOCAL_FILE)
 
 
 async def ask_for_checkpoint(bus: Bus, shard: Shard, tick: int) -> Bookmark | None:

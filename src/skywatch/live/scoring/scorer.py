@@ -14,6 +14,7 @@ import numpy as np
 from prometheus_client import Counter, Gauge
 
 from skywatch.base.jit import Array
+from skywatch.base.transposing import transposed
 from skywatch.cluster.config import Layout, Role
 from skywatch.cluster.logs import Shard
 from skywatch.cluster.node import Node
@@ -21,8 +22,9 @@ from skywatch.cluster.right_of_way import LATE_S
 from skywatch.core.engine import compiling
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.samples import no_training
+from skywatch.core.engine.sequencing.identity.memos import MEMO
 from skywatch.core.intake.records import RECEPTION
-from skywatch.formats.planes import from_planes, to_planes
+from skywatch.formats.memos import pack_memos
 from skywatch.formats.samples import PackedTraining
 from skywatch.history.models import changes
 from skywatch.live.delivery import answers
@@ -50,7 +52,8 @@ _LAG = Gauge("skywatch_scorer_lag_seconds", "How far the shard's watermark is be
 def warm_the_rest() -> None:
     compiling.warm_the_rest()
     answers.warm()
-    from_planes(to_planes(np.zeros(1)))
+    pack_memos(np.zeros(1, MEMO))
+    transposed(np.zeros((64, 64), np.uint8))
     PackedTraining.of(no_training()._replace(copies=np.zeros(1, RECEPTION))).unpacked()
     changes.between(np.zeros((1, 1), np.uint8), np.ones((1, 1), np.uint8))
 
