@@ -44,6 +44,8 @@ def prefetch(record: Record, start: int, end: int) -> None:
     if _COMPILED:
         for offset in range(start, end, LINE):
             _prefetch_line(record, offset)
+        if end > start + 1:  # unless they start on a line, they may end on one more
+            _prefetch_line(record, end - 1)
 
 
 @extending.intrinsic  # type: ignore[untyped-decorator]

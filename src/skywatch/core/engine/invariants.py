@@ -8,10 +8,13 @@ import math
 import warnings
 from enum import IntEnum
 
+from skywatch.base.cache import offset_of, prefetch
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.core.engine.judging.context import Output
-from skywatch.core.engine.judging.records import Sky
+from skywatch.core.engine.judging.records import AIRCRAFT, Sky
 from skywatch.core.engine.outcome import COARSEST_CLEAN_KM, UNTOLD, Verdict, VerdictRow, id_of
+
+_SEQ_AT, _AHEAD = offset_of(AIRCRAFT, "next_seq"), 16
 
 
 class BrokenInvariant(RuntimeWarning):
@@ -49,6 +52,7 @@ def _first_breach(sky: Sky, visited: Array, next_seqs: Array, out: Output) -> tu
     """Returns the `Rule` or 0, the aircraft's address, and the verdict's row or -1."""
     row, verdicts = 0, out.verdicts[: out.counts[0].verdicts]
     for place, slot in enumerate(visited):
+        prefetch(sky.aircraft[visited[min(place + _AHEAD, len(visited) - 1)]], _SEQ_AT, _SEQ_AT + 1)
         address, next_seq = int(sky.addresses[slot]), int(next_seqs[place])
         while row < len(verdicts) and verdicts[row].head & 0xFFFFFF == address:
             verdict = verdicts[row]

@@ -3,7 +3,6 @@
 import numpy as np
 from numpy.typing import ArrayLike
 
-from skywatch.base.bits import LANES
 from skywatch.base.cache import lined_zeros, prefetch
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.rows import Int32, Row, Rows, dtype_of
@@ -17,6 +16,7 @@ from skywatch.core.engine.sequencing.history.aging import aging_at
 from skywatch.core.engine.sequencing.history.pages import FEWEST_ENTRIES, PAGE
 from skywatch.core.engine.sequencing.identity import memos
 from skywatch.core.engine.sequencing.records import GONE, MESSAGE, NONE, ROUTE
+from skywatch.core.engine.sequencing.tags import MOST_AT_ONCE
 
 
 class _Entry(Row):
@@ -43,7 +43,7 @@ class Roster:
             messages=np.zeros(0, MESSAGE),
             copies=np.zeros(0, COPY),
             pages=np.zeros(0, PAGE),
-            tags=np.zeros(LANES, np.uint32),  # a search reads that far past the last
+            tags=np.zeros(MOST_AT_ONCE, np.uint32),
             spare_pages=np.zeros(1, np.int32),
             spare_messages=np.zeros(1, np.int32),
             spare_copies=pools.no_spare_copies(),

@@ -15,7 +15,7 @@ from skywatch.core.engine.judging.context import Output, Tick, Work
 from skywatch.core.engine.judging.issuing import judge
 from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.judging.settling import settle
-from skywatch.core.engine.judging.warming import warm_visits
+from skywatch.core.engine.judging.warming import LEAD, warm_after
 from skywatch.core.engine.sequencing import (
     ordering,
     outvoting,
@@ -25,7 +25,6 @@ from skywatch.core.engine.sequencing import (
     redating,
     triage,
 )
-from skywatch.core.engine.sequencing.context import BLOCK
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.identity import attribution, hearers
 from skywatch.core.engine.sequencing.position import tracks as tracking
@@ -38,9 +37,10 @@ _LINGER_S = 0.6  # settling may wait this long for the next message's visit, to 
 def visit(sky: Sky, slots: Array, tick: Tick, work: Work, out: Output) -> int:
     """Returns how many aircraft have gone."""
     gone = 0
-    for first in range(0, len(slots), BLOCK):
-        warm_visits(sky, slots[first : first + BLOCK], work.cursors, tick.now)
-        for slot in slots[first : first + BLOCK]:
+    for place in range(-LEAD, len(slots)):
+        warm_after(sky, slots, place, tick, work, out)
+        if place >= 0:
+            slot = slots[place]
             sky.due[slot] = _visit(sky, slot, tick, work, out)
             gone += sky.due[slot] == GONE
     return gone

@@ -1,7 +1,7 @@
 """What a tick's compiled code reads and writes besides the sky: model, scratch space and output."""
 
 from enum import IntEnum
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -49,6 +49,18 @@ class Tick(NamedTuple):
     held_from: float  # a stalled log may hold what arrived from then on
 
 
+class Walk(Row):
+    """How far `warming` has got along one aircraft's open messages."""
+
+    next: Int64
+    judged: Int64  # how many of those so far are
+    unjudged: Int64  # the oldest that is not
+    timed: Int64  # one that will be, as it settles
+
+
+WALKS: Final = 16
+
+
 @by_reference
 class Work(NamedTuple):
     line: Array  # the visited aircraft's open messages, oldest first
@@ -56,6 +68,7 @@ class Work(NamedTuple):
     cursor: Rows[Cursor]  # for reading history
     entries: Rows[Entry]
     cursors: Array
+    walks: Rows[Walk]
     heard: Rows[Copy]  # one message's witnesses
     ranges: Rows[Range]
     debts: Rows[Debt]
@@ -72,6 +85,7 @@ def new_work(messages: int) -> Work:
         np.zeros(1, CURSOR),
         np.zeros(MOST_ENTRIES, ENTRY),
         np.zeros(3 * BLOCK, np.int64),
+        np.zeros(WALKS, dtype_of(Walk)),
         np.zeros(MAX_COPIES, COPY),
         np.zeros(MAX_RANGES + 1, RANGE),
         np.zeros(64, DEBT),

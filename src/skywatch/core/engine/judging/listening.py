@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from skywatch.base.cache import prefetch
 from skywatch.base.jit import Array, kernel
 from skywatch.base.rows import Float64, Row, Rows, dtype_of
 from skywatch.core.intake.records import UPTIME
@@ -13,6 +14,7 @@ class Span(Row):
 
 
 SPAN = dtype_of(Span)
+_AHEAD = 32  # uptimes
 
 
 class Listening:
@@ -41,7 +43,8 @@ class Listening:
 
 @kernel
 def _extend(spans: Rows[Span], uptimes: Array) -> None:
-    for uptime in uptimes:
+    for row, uptime in enumerate(uptimes):
+        prefetch(spans[uptimes[min(row + _AHEAD, len(uptimes) - 1)].receiver], 0, 1)
         span = spans[uptime.receiver]
         if uptime.since <= span.through and span.since <= uptime.through:
             span.since = min(span.since, uptime.since)

@@ -60,7 +60,7 @@ class Track(sequencing.Track):
     fingerprint: Fingerprint
 
 
-TRACK = dtype_of(Track, padded_to=LINE)
+TRACK = dtype_of(Track, padded_to=5 * LINE)  # rows of 4,096 would all share a few sets of the cache
 
 
 class Still(Row):

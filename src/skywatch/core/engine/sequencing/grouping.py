@@ -23,7 +23,7 @@ from skywatch.core.engine.sequencing.records import (
     Role,
     bit_of,
 )
-from skywatch.core.engine.sequencing.warming import warm_receptions
+from skywatch.core.engine.sequencing.warming import warm_next_feed, warm_receptions
 from skywatch.core.intake.clock import clock_seconds, is_marker
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
@@ -47,7 +47,8 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
         if not pools.has_room(sky):
             return row
         if row == warmed:
-            warmed += warm_receptions(sky, receptions[row:], slots[row:], feeds, work.cursors)
+            warmed += warm_receptions(sky, receptions[row:], slots[row:], work.cursors)
+        warm_next_feed(receptions, row, feeds)
         reception = receptions[row]
         if is_marker(reception.clock):
             continue  # a relayed result, not a transmission

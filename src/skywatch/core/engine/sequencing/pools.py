@@ -8,10 +8,10 @@ from typing import Final
 
 import numpy as np
 
-from skywatch.base.cache import prefetch
+from skywatch.base.cache import LINE, prefetch
 from skywatch.base.jit import Array, Record, inner
 from skywatch.base.rows import Rows
-from skywatch.core.engine.copies import Copy
+from skywatch.core.engine.copies import COPY, Copy
 from skywatch.core.engine.sequencing.context import Sky
 from skywatch.core.engine.sequencing.identity.memos import MOST_AT_ONCE
 from skywatch.core.engine.sequencing.records import (
@@ -26,6 +26,7 @@ from skywatch.core.engine.sequencing.records import (
 from skywatch.core.intake.records import YOUNG
 
 _SMALLEST: Final = 8
+_SMALLEST_BYTES: Final = _SMALLEST * COPY.itemsize
 _SIZES: Final = (MAX_COPIES // _SMALLEST).bit_length()
 _UNUSED: Final = _SIZES
 
@@ -101,7 +102,7 @@ def add_copy(sky: Sky, message: Message, tag: int) -> int:
 def _move(message: Message, copies: Rows[Copy], tags: Array, spare: Array) -> None:
     """To a block with room for one more."""
     old, count = message.copies, message.count
-    block = _take_block(copies, spare, _size_for(count + 1))
+    block = _take_block(copies, tags, spare, _size_for(count + 1))
     for place in range(count):
         copies[block + place], tags[block + place] = copies[old + place], tags[old + place]
     if count:
@@ -118,14 +119,15 @@ def _size_for(count: int) -> int:
 
 
 @inner
-def _take_block(copies: Rows[Copy], spare: Array, size: int) -> int:
+def _take_block(copies: Rows[Copy], tags: Array, spare: Array, size: int) -> int:
     block = spare[size]
     if block == NONE:
         block = spare[_UNUSED]
         spare[_UNUSED] += _SMALLEST << size
     else:
         spare[size] = copies[block].id
-        prefetch(copies[max(spare[size], 0)], 0, 1)
+        prefetch(copies[max(spare[size], 0)], 0, _SMALLEST_BYTES)
+        prefetch(tags[max(spare[size], 0) :], 0, LINE)
     return int(block)
 
 

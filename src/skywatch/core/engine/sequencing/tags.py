@@ -4,6 +4,8 @@ Each copy has a *tag*: 16 bits of each. A cache line of tags is searched in one 
 copy whose tag matches is looked at.
 """
 
+from typing import Final
+
 import numpy as np
 
 from skywatch.base.bits import LANES, lowest_bit, matching
@@ -12,6 +14,9 @@ from skywatch.base.rows import Rows
 from skywatch.core.engine.sequencing.context import Feed, Sky
 from skywatch.core.engine.sequencing.records import NONE, Message
 from skywatch.core.intake.records import GPS_CLOCK, HEARSAY
+
+MOST_AT_ONCE: Final = 4 * LANES
+"""A search may read this far past the last tag."""
 
 _RECEIVER, _COUNTER = 0xFFFF, 0xFFFF_0000
 
@@ -58,8 +63,12 @@ def is_same_radio(sky: Sky, message: Message, reception: Record) -> bool:
 def _next(tags: Array, row: int, end: int, mask: int, tag: int) -> int:
     """The first row from this one whose tag matches. At least `end` if none before that does."""
     while row < end:
-        found = matching(tags, row, mask, tag)
+        found, step = matching(tags, row, mask, tag), LANES
+        if end - row > 2 * LANES:  # the end of a longer loop would mostly be guessed wrong
+            for first in range(LANES, MOST_AT_ONCE, LANES):
+                found |= matching(tags, row + first, mask, tag) << first
+            step = MOST_AT_ONCE
         if found:
             return row + lowest_bit(found)
-        row += LANES
+        row += step
     return end

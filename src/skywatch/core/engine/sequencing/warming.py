@@ -12,12 +12,11 @@ from skywatch.core.engine.sequencing.records import MESSAGE, NONE, Message, bit_
 MESSAGE_BYTES, COPY_BYTES = MESSAGE.itemsize, COPY.itemsize
 JUDGED_BYTES = offset_of(MESSAGE, "rank")
 _RECEPTIONS, _DEPTH, _PAGES = 256, 6, 10
+_FEEDS_AHEAD = 8
 
 
 @inner
-def warm_receptions(
-    sky: Sky, receptions: Array, slots: Array, feeds: Rows[Feed], scratch: Array
-) -> int:
+def warm_receptions(sky: Sky, receptions: Array, slots: Array, scratch: Array) -> int:
     """The open messages that the next few aircraft's copies are of. Returns how many copies."""
     cursors, sought, opening = scratch, scratch[BLOCK:], scratch[2 * BLOCK :]
     row = count = new = 0
@@ -25,8 +24,6 @@ def warm_receptions(
         slot, bits = slots[row], 0
         prefetch(sky.aircraft[slot], 0, 1)
         while row < len(slots) and slots[row] == slot:
-            if receptions[row].receiver < len(feeds):
-                prefetch(feeds[int(receptions[row].receiver)], 0, 1)
             bits, row = bits | bit_of(int(np.int64(receptions[row].body))), row + 1
         cursors[count], sought[count], count = slot, bits, count + 1
     spare = sky.spare_messages[0]
@@ -52,6 +49,14 @@ def warm_receptions(
 
 
 @inner
+def warm_next_feed(receptions: Array, row: int, feeds: Rows[Feed]) -> None:
+    """One for each reception, so that the wait for its address passes during that one's work."""
+    receiver = receptions[min(row + _FEEDS_AHEAD, len(receptions) - 1)].receiver
+    if receiver < len(feeds):
+        prefetch(feeds[receiver], 0, 1)
+
+
+@inner
 def warm_feeds(copies: Rows[Copy], feeds: Rows[Feed]) -> None:
     """A loop that branches on each feed would wait for them one at a time."""
     for copy in copies:
@@ -73,7 +78,6 @@ def _warm_histories(sky: Sky, cursors: Array) -> None:
 
 @inner
 def _warm_joining(sky: Sky, message: Message) -> None:
-    prefetch(message, LINE, LINE + 1)
-    prefetch(message, JUDGED_BYTES, JUDGED_BYTES + 1)
+    prefetch(message, LINE, MESSAGE_BYTES)
     prefetch(sky.copies[message.copies + message.count - 1], COPY_BYTES, COPY_BYTES + 2 * LINE)
     prefetch(sky.tags[message.copies :], 0, sky.tags.itemsize * message.count + LINE // 2)

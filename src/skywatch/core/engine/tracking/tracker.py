@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from skywatch.base.cache import prefetch
+from skywatch.base.cache import lined_zeros, prefetch
 from skywatch.base.geo import to_lat_lon
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.records import join
@@ -32,6 +32,8 @@ CENSUS_S: Final = 5.0
 So it is counted from the same copies that would have listed it, even if those get no verdict."""
 
 _REMEMBERED_S = 600.0
+_KINDS = NO_FIX, NO_FIX, FIXED, TIMED  # of an `_Output`
+_VERDICTS_AHEAD = 16
 _BLANK = np.zeros(1, FOLLOWED)
 _BLANK["lat"] = _BLANK["lon"] = np.nan
 _LOSS = {"lat": "route_lat", "lon": "route_lon", "recovered": "again"} | {
@@ -57,6 +59,7 @@ class _Output(NamedTuple):
 class Tracker:
     def __init__(self) -> None:
         self.followed, self.pursuits = Table(FOLLOWED, _REMEMBERED_S), Pursuits()
+        self._out = _room_for(0)
 
     def tick(
         self, batch: Batch, tick: Tick, judged: Output, roster: Roster
@@ -99,19 +102,25 @@ class Tracker:
             degraded.defer_to(rows, own, listings["since"][theirs])
 
     def _take(self, batch: Batch, tick: _Tick) -> list[Array]:
-        table, kinds = self.followed, (NO_FIX, NO_FIX, FIXED, TIMED)
-        found: list[list[Array]] = [[] for _ in kinds]
+        if (most := max(len(batch.receptions), len(batch.unplaced))) > len(self._out[0]):
+            self._out = _room_for(2 * most)
+        table, out = self.followed, self._out
+        found: list[list[Array]] = [[] for _ in out]
         for copies, are_positions in ((batch.receptions, True), (batch.unplaced, False)):
             while len(copies):
                 table.make_room(tick.now)
-                out = [np.empty(len(copies), kind) for kind in kinds]
                 done, counts, table.room = _take_copies(
                     table.rows, table.room, copies, are_positions, tick, _Output(*out)
                 )
                 for parts, rows, count in zip(found, out, counts, strict=True):
-                    parts.append(rows[:count])
+                    parts.append(rows[:count].view(np.uint8).copy())
                 copies = copies[done:]
-        return [*map(join, found, kinds)]
+        return [*map(join, found, _KINDS)]
+
+
+def _room_for(copies: int) -> list[Array]:
+    """Hardly any of it is ever touched."""
+    return [lined_zeros((copies,), kind, sparse=True) for kind in _KINDS]
 
 
 @kernel
@@ -167,7 +176,9 @@ def _take_copies(
 def _take_verdicts(table: Array, verdicts: Rows[VerdictRow]) -> bool:
     """Note each aircraft's callsign, and where it is. Returns whether any is suspect."""
     has_suspects = False
-    for verdict in verdicts:
+    for row, verdict in enumerate(verdicts):
+        ahead = verdicts[min(row + _VERDICTS_AHEAD, len(verdicts) - 1)]
+        prefetch(table[home_of(table, key_of(ahead.head))], 0, 1)
         aircraft: Followed = table[find(table, key_of(verdict.head))]
         is_current = not (verdict.late or verdict.outvoted or verdict.revision)
         has_suspects |= verdict.verdict == Verdict.SUSPECT.value

@@ -35,11 +35,11 @@ def allow_for_sites(ranges: Rows[Range], count: int) -> None:
 
     Neighbours' sites and clocks are fitted to each other, so a town is one witness of their errors.
     """
-    town_m2 = min(_TOWN_M * _TOWN_M, _TOWN_SHARE * _TOWN_SHARE * _widest_m2(ranges[:count]))
+    _count_towns(ranges[:count], _town_m2(ranges[:count]))
     for entry in ranges[:count]:
         clock, site_m2 = entry.clock, _site_m2(entry)
         line_m2 = clock.bias_m * clock.bias_m
-        repeated_m2 = _echoes(entry, ranges[:count], town_m2) * (site_m2 + line_m2)
+        repeated_m2 = _echoes(entry.town, count) * (site_m2 + line_m2)
         echo_m2 = ECHO_M2 * is_echoed(clock, entry.east, entry.north)
         entry.weight = 1.0 / (1.0 / entry.weight + LASTING * (site_m2 + repeated_m2) + echo_m2)
 
@@ -109,21 +109,30 @@ def least_tried(ranges: Rows[Range], count: int) -> float:
 
 
 @inner
-def _widest_m2(ranges: Rows[Range]) -> float:
-    widest_m2 = 1.0
+def _town_m2(ranges: Rows[Range]) -> float:
+    widest_m2, share = 1.0, _TOWN_SHARE * _TOWN_SHARE
     for index, entry in enumerate(ranges):
         for other in ranges[:index]:
             widest_m2 = max(widest_m2, _between_m2(entry, other))
-    return widest_m2
+        if share * widest_m2 >= _TOWN_M * _TOWN_M:
+            return _TOWN_M * _TOWN_M
+    return share * widest_m2
 
 
 @inner
-def _echoes(entry: Range, ranges: Rows[Range], town_m2: float) -> float:
+def _count_towns(ranges: Rows[Range], town_m2: float) -> None:
+    for index, entry in enumerate(ranges):
+        town = 0.0
+        for other in ranges[:index]:
+            nearness = max(1.0 - _between_m2(entry, other) / town_m2, 0.0)
+            town, other.town = town + nearness, other.town + nearness
+        entry.town = town + 1.0
+
+
+@inner
+def _echoes(town: float, count: int) -> float:
     """How many others repeat its error. That matters only against receivers out of town."""
-    town = 0.0
-    for other in ranges:
-        town += max(1.0 - _between_m2(entry, other) / town_m2, 0.0)
-    return (town - 1.0) * min(2.0 * (1.0 - town / len(ranges)), 1.0)
+    return (town - 1.0) * min(2.0 * (1.0 - town / count), 1.0)
 
 
 @inner

@@ -48,6 +48,7 @@ class Range(Row):
     weight: Float64
     tilt_m: Float64  # what one sigma of height adds to it
     rival_chi2: Float64  # left by another place, without this range
+    town: Float64  # how many of the ranges are from near its site, itself included
     receiver: Int64
     clock: Annotated[Record, CLOCK]
 
@@ -73,6 +74,7 @@ Centre: TypeAlias = tuple[float, float, float, float, float, float, float, float
 the height, and the slopes of east, north and residual against tilt."""
 
 _CLOCK_BYTES = CLOCK.itemsize
+_FIRST_FETCHED = MAX_RANGES + 4  # or two thirds, by when the vote on islands is mostly won
 _FLOOR_M2 = 20.0**2  # refraction and multipath, which no calibration removes
 _DRIFT_SHARE = 0.03  # over a few seconds
 _OUTLIER_CHI2 = 30.0
@@ -94,7 +96,7 @@ def load(
 
     `issued` is the wall clock. A shard that lags has a model from after the time that it is at.
     """
-    for index in range(count):
+    for index in range(min(count, max(2 * count // 3, _FIRST_FETCHED))):
         prefetch(clocks[copies[index].receiver], 0, _CLOCK_BYTES)
     loaded = _load_island(ranges, copies[:count], clocks, time, issued, _WATCHED_S)
     if loaded < min(count, _ENOUGH_WATCHED):
@@ -114,7 +116,9 @@ def _load_island(
 ) -> int:
     """As `load`, from the clocks that were vouched for `within_s` before the message."""
     island = lead = 0
-    for copy in copies:  # Boyer and Moore's majority vote
+    for place, copy in enumerate(copies):  # Boyer and Moore's majority vote
+        if lead >= len(copies) - place:
+            break
         clock = clocks[copy.receiver]
         if _can_time(clock, copy, time, issued, within_s):
             island = island if lead else clock.island
