@@ -9,10 +9,8 @@ from typing import Final
 
 import numpy as np
 
-from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.core.intake.keyed import move
+from skywatch.base.jit import Record, inner
 from skywatch.core.intake.records import BACKLOG, EXCESS
-from skywatch.core.intake.repeats import LAST_SENT
 
 NEW_ADDRESSES_PER_S: Final = 10.0
 """The busiest receivers meet about one new aircraft in two seconds."""
@@ -40,17 +38,6 @@ LONG_STEP_S: Final = 60.0
 
 _FLUSH_S = 1.0  # the most that a live feed sends at once
 _JUMP_S = 10.0
-_SMALLEST_TABLE = 1 << 10
-
-SIGHTING = np.dtype(
-    [
-        ("key", "i8"),
-        *((name, "f8") for name in ("time", "spent", "free_spent", "unplaced_spent", "reading_s")),
-        ("last", LAST_SENT, 2),
-    ],
-    align=True,
-)
-"""The last that one feed heard of one address. A row of a hash table, empty if `key` is 0."""
 
 VIEW = np.dtype(
     [
@@ -70,30 +57,6 @@ VIEW = np.dtype(
     ],
     align=True,
 )
-
-
-class Sightings:
-    def __init__(self) -> None:
-        self.table: Array = np.zeros(_SMALLEST_TABLE, SIGHTING)
-        self._tidied = 0.0
-        self._most = 0  # rows that may be taken
-
-    def make_room(self, views: Array, more: int, now: float) -> None:
-        """For this many new rows. Addresses that have left their feed's view are forgotten."""
-        if 4 * (self._most + more) > 3 * len(self.table):  # counting reads every feed's row
-            self._most = int(views["addresses"].sum())
-        self._most += more
-        crowded = 4 * self._most > 3 * len(self.table)
-        if crowded or now - self._tidied > IN_VIEW_S / 2:
-            needed = 2 * (_forget(self.table, views) + more)
-            table = np.zeros(max(1 << needed.bit_length(), _SMALLEST_TABLE), SIGHTING)
-            move(self.table, table)
-            self.table, self._tidied = table, now
-
-
-@inner
-def key_of(feed: int, address: int) -> int:
-    return (feed + 1) << 24 | address
 
 
 @inner
@@ -178,17 +141,3 @@ def _borrow_s(view: Record, wanted_s: float) -> float:
 @inner
 def _spent(spent: float, per_s: float, saved: float, time: float) -> float:
     return max(spent, time - saved / per_s) + 1.0 / per_s
-
-
-@kernel
-def _forget(table: Array, views: Array) -> int:
-    """Empties rows, and so leaves the table fit only for `move`. Returns how many are left."""
-    kept = 0
-    for sighting in table:
-        if sighting.key:
-            view = views[(sighting.key >> 24) - 1]
-            if view.time - sighting.time > IN_VIEW_S:
-                sighting.key, view.addresses = 0, view.addresses - 1
-            else:
-                kept += 1
-    return kept

@@ -10,7 +10,7 @@ import numpy as np
 
 from skywatch.base import edition
 from skywatch.base.jit import Array
-from skywatch.core.intake import fixes, floods, lag, passes, stations
+from skywatch.core.intake import fixes, lag, passes, stations
 from skywatch.core.intake.feeds import FEED
 from skywatch.core.intake.merging import RADIOS
 from skywatch.core.intake.quarantine import Reason
@@ -21,9 +21,9 @@ from skywatch.core.intake.records import (
     Batch,
     joined,
 )
+from skywatch.core.intake.sightings import Sightings
 from skywatch.core.intake.steadiness import find_steady
 
-_FRAMES_AT_ONCE = 1 << 14  # room is made as if each had a new address
 _SQUITTERS_TOLD = 1 << 17  # rows of a table by hash. Two that share a row are both told.
 
 
@@ -33,7 +33,7 @@ class Intake:
     def __init__(self) -> None:
         self._feeds: Array = np.zeros(0, FEED)
         self._radios: Array = np.zeros(0, RADIOS)
-        self._sightings = floods.Sightings()
+        self._sightings = Sightings()
         self._told: Array = np.zeros(_SQUITTERS_TOLD, passes.TOLD)
         self._fixes = fixes.new_table()
 
@@ -60,16 +60,18 @@ class Intake:
         receptions, squitters = np.zeros(positions, RECEPTION), np.zeros(identifications, SQUITTER)
         unplaced = np.zeros(others, RECEPTION)
         # Two passes, since the last frame of a flush shows how long the first one waited.
-        for start in range(0, count, _FRAMES_AT_ONCE):
-            part, sightings = slice(start, start + _FRAMES_AT_ONCE), self._sightings
-            most_new = min(positions + identifications + others, _FRAMES_AT_ONCE)
-            sightings.make_room(self._feeds["seen"], most_new, now)
-            passes.follow_feeds(frames, notes[part], self._feeds, self._radios, sightings.table)
+        seen, done = self._sightings, 0
+        seen.tidy(self._feeds, now)
+        while True:
+            done = passes.follow_feeds(
+                frames, notes, done, self._feeds, self._radios, seen.table, seen.regions, seen.used
+            )
+            if done == count:
+                break
+            seen.repack(self._feeds)
         named, kept = passes.pick(
             frames, notes, self._feeds, self._told, receptions, squitters, unplaced
         )
-        unplaced["id"] = 0
-        stations.note_clocks(self._feeds, receptions)
         return Batch(receptions, np.zeros(0, UPTIME), squitters[:named], unplaced[:kept].copy())
 
     def reconnected(self, feed: int, now: float) -> None:
@@ -145,10 +147,12 @@ class Intake:
 
     def compare(self, feeds: Array, others: Array, now: float) -> None:
         """Quarantine those of these feeds that keep differing from their receivers' STATIONs."""
-        stations.compare(self._feeds, self._sightings.table, feeds, others, now)
+        seen = self._sightings
+        stations.compare(self._feeds, seen.table, seen.regions, feeds, others, now)
 
     def _make_room(self, feeds: int) -> None:
         if feeds > len(self._feeds):
             more = feeds + feeds // 8 - len(self._feeds)
             self._feeds = np.append(self._feeds, np.zeros(more, FEED))
             self._radios = np.append(self._radios, np.zeros(more, RADIOS), axis=0)
+            self._sightings.add_feeds(more)

@@ -12,12 +12,13 @@ from skywatch.core.intake import (
     drift,
     fixes,
     floods,
-    keyed,
     lag,
     queues,
     rate,
     repeats,
+    sightings,
     spans,
+    stations,
 )
 from skywatch.core.intake.clock import is_marker, is_time
 from skywatch.core.intake.feeds import FEED
@@ -47,7 +48,7 @@ _OLDEST_BURST_S = 600.0
 _UNTRIED_LAG_S = 0.3
 _SQUITTER_EVERY_S = 19.0  # every fourth of an aircraft's, since it sends one in about 5 s
 _WITNESSES = 3  # feeds that each is passed on from, so that one or two cannot rename an aircraft
-_FEED_BYTES, _PROBED_BYTES = FEED.itemsize, 2 * floods.SIGHTING.itemsize
+_FEED_BYTES = FEED.itemsize
 _AHEAD = 24  # listed frames, whose rows are fetched meanwhile
 _NOTES_AHEAD = 12
 
@@ -137,21 +138,33 @@ def _shows_listening(frame: Record) -> bool:
 
 @inner
 def _key_of(frame: Record) -> int:
-    return floods.key_of(frame.receiver, address_of(frame.data))
+    return sightings.key_of(address_of(frame.data))
 
 
 @kernel
-def follow_feeds(frames: Array, notes: Array, feeds: Array, radios: Array, table: Array) -> None:
-    fetched = -1
-    for place, note in enumerate(notes):
-        ahead = notes[min(place + _NOTES_AHEAD, len(notes) - 1)]
-        if frames[ahead.row].receiver != fetched:
-            fetched = frames[ahead.row].receiver
-            prefetch(feeds[fetched], 0, _FEED_BYTES)
-        key = _key_of(frames[ahead.row]) * (ahead.kind > _OTHER)
-        prefetch(table[keyed.home_of(table, key)], 0, _PROBED_BYTES)
+def follow_feeds(
+    frames: Array,
+    notes: Array,
+    start: int,
+    feeds: Array,
+    radios: Array,
+    table: Array,
+    regions: Array,
+    used: Array,
+) -> int:
+    """Returns the place of the first note for which the sightings have no room, or else the end."""
+    fetched, last = -1, len(notes) - 1
+    for place in range(start, len(notes)):
+        ahead = notes[np.uint64(min(place + _NOTES_AHEAD, last))]
+        coming, note = frames[ahead.row], notes[np.uint64(place)]
+        if coming.receiver != fetched:
+            fetched = coming.receiver
+            prefetch(feeds[np.uint32(fetched)], 0, _FEED_BYTES)
+        sightings.warm(table, regions[np.uint32(fetched)], _key_of(coming) * (ahead.kind > _OTHER))
         frame, reading_s = frames[note.row], math.nan
-        feed = feeds[frame.receiver]
+        feed, region = feeds[np.uint32(frame.receiver)], regions[np.uint32(frame.receiver)]
+        if not sightings.make_room(table, used, region, feed.seen):
+            return place
         spans.note_rest_of_flush(feed.pace, feed.batch, frame.server_time, note.passed)
         if _shows_listening(frame):
             spans.note_arrival(feed.pace, frame.server_time, batches.period_s(feed.batch))
@@ -159,13 +172,17 @@ def follow_feeds(frames: Array, notes: Array, feeds: Array, radios: Array, table
             if is_time(frame.clock):
                 reading_s = _follow_counter(frame, feed, radios[frame.receiver], note)
         if note.kind > _OTHER:
-            note.flags = _meter(frame, feed, table, reading_s if note.kind == _POSITION else -1.0)
+            sighting = _sighting_of(frame, feed, table, region)
+            note.flags = _meter(
+                frame, feed, sighting, reading_s if note.kind == _POSITION else -1.0
+            )
         if note.unplaced:
-            sighting = _sighting_of(frame, feed, table)
+            sighting = _sighting_of(frame, feed, table, region)
             is_quiet = reading_s > 0 and not reading_s <= sighting.reading_s + fixes.UNPLACED_S
             is_wanted = sighting.key != 0 and (is_quiet or note.unplaced != _BY_COUNTER)
             if not (is_wanted and floods.admit_unplaced(feed.seen, sighting, frame.server_time)):
                 note.unplaced = 0
+    return len(notes)
 
 
 @inner
@@ -204,19 +221,18 @@ def _doubt(feed: Record) -> None:
 
 
 @inner
-def _sighting_of(frame: Record, feed: Record, table: Array) -> Record:
+def _sighting_of(frame: Record, feed: Record, table: Array, region: Record) -> Record:
     """The feed's row for the frame's address. It is an empty one if the feed may have no more."""
     key, time = _key_of(frame), frame.server_time
-    sighting = table[keyed.find(table, key)]
+    sighting = sightings.find(table, region, key)
     if not sighting.key and not floods.admit_address(feed.seen, sighting, key, time):
         impose(feed.quarantine, Reason.ADDRESS_FLOOD, time)
     return sighting
 
 
 @inner
-def _meter(frame: Record, feed: Record, table: Array, reading_s: float) -> int:
+def _meter(frame: Record, feed: Record, sighting: Record, reading_s: float) -> int:
     """The flags for its turn and its feed's limits. `reading_s` is -1 if it is no position."""
-    sighting = _sighting_of(frame, feed, table)
     key, time = sighting.key, frame.server_time
     if not key:
         feed.seen.time = time
@@ -256,7 +272,7 @@ def pick(
     picked = named = kept = 0
     for note in notes:
         frame = frames[note.row]
-        feed, lag_s, flags = feeds[frame.receiver], 0.0, HEARSAY
+        feed, lag_s, flags = feeds[np.uint32(frame.receiver)], 0.0, HEARSAY
         if _shows_listening(frame):
             lag_s, flags = _judge(frame, feed, note)
             if not flags & BACKLOG:
@@ -278,10 +294,13 @@ def pick(
             young = YOUNG if feed.connected and frame.server_time < feed.connected + YOUNG_S else 0
             flags |= note.flags & ~(BACKLOG if flags & CLOCKED else 0)  # a counter knows better
             _copy(frame, lag_s, flags | young, receptions[picked])
-            picked += 1
+            receptions[picked].id, picked = frame.id, picked + 1
+            stations.note_clock(feed.likeness, frame.clock)
         elif note.kind == _IDENTIFICATION and not flags & HEARSAY:
-            named += _identify(frame, feed, told, squitters[named])
-    return named, kept
+            squitter, named = squitters[named], named + 1
+            squitter.server_time, squitter.receiver = frame.server_time, frame.receiver
+            squitter.head, squitter.body = head_of(frame.data), body_of(frame.data)
+    return _keep_untold(squitters[:named], feeds, told), kept
 
 
 @inner
@@ -314,27 +333,34 @@ def _stored(lag_s: float) -> float:
 
 @inner
 def _copy(frame: Record, lag_s: float, flags: int, reception: Record) -> None:
-    reception.id, reception.receiver = frame.id, frame.receiver
+    reception.receiver = frame.receiver
     reception.server_time, reception.clock = frame.server_time, frame.clock
     reception.head, reception.body = head_of(frame.data), body_of(frame.data)
     reception.signal, reception.lag_s, reception.flags = frame.signal, lag_s, flags
 
 
 @inner
-def _identify(frame: Record, feed: Record, told: Array, squitter: Record) -> bool:
-    """Fill in the squitter, unless enough equal ones were passed on lately."""
-    head, body = head_of(frame.data), body_of(frame.data)
-    key = hash_of(head, body) + (feed.on_probation << 40)  # newcomers take the next row
-    last = told[key >> 40 & len(told) - 1]
-    if last.key != key or frame.server_time - last.time >= _SQUITTER_EVERY_S:
-        last.key, last.time, last.count = key, frame.server_time, 0
-    if last.count == _WITNESSES or frame.receiver in last.feeds[: last.count]:
-        return False
-    last.feeds[last.count] = frame.receiver
-    last.count += 1
-    squitter.server_time, squitter.receiver = frame.server_time, frame.receiver
-    squitter.head, squitter.body = head, body
-    return True
+def _keep_untold(squitters: Array, feeds: Array, told: Array) -> int:
+    """Leave out those of which enough were passed on lately. Returns how many stay."""
+    for squitter in squitters:
+        prefetch(told[_told_key(squitter, feeds) >> 40 & len(told) - 1], 0, 1)
+    count = 0
+    for place, squitter in enumerate(squitters):
+        key = _told_key(squitter, feeds)
+        last = told[key >> 40 & len(told) - 1]
+        if last.key != key or squitter.server_time - last.time >= _SQUITTER_EVERY_S:
+            last.key, last.time, last.count = key, squitter.server_time, 0
+        if last.count < _WITNESSES and squitter.receiver not in last.feeds[: last.count]:
+            last.feeds[last.count], squitters[count] = squitter.receiver, squitters[place]
+            last.count, count = last.count + 1, count + 1
+    return count
+
+
+@inner
+def _told_key(squitter: Record, feeds: Array) -> int:
+    """Newcomers take the next row."""
+    key = hash_of(np.int64(squitter.head).item(), np.int64(squitter.body).item())
+    return int(key + (feeds[squitter.receiver].on_probation << 40))
 
 
 @kernel

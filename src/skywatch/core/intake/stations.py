@@ -11,10 +11,9 @@ import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.core.intake.clock import COUNTS_PER_S, is_time
-from skywatch.core.intake.floods import key_of
-from skywatch.core.intake.keyed import find
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.quarantine import Reason, impose
+from skywatch.core.intake.sightings import find, key_of
 
 STATION = np.dtype(
     [("floor", "f8"), ("time", "f8"), ("clock", "i8"), ("address", "i4")], align=True
@@ -48,7 +47,9 @@ def describe(feeds: Array, rows: Array, now: float, stations: Array) -> None:
 
 
 @kernel
-def compare(feeds: Array, sightings: Array, rows: Array, stations: Array, now: float) -> None:
+def compare(
+    feeds: Array, sightings: Array, regions: Array, rows: Array, stations: Array, now: float
+) -> None:
     """Hold each of these feeds against another connection's description of the same receiver."""
     for row, station in zip(rows, stations):  # noqa: B905
         feed = feeds[row]
@@ -57,21 +58,20 @@ def compare(feeds: Array, sightings: Array, rows: Array, stations: Array, now: f
         if _SAME_FLOOR_S < abs(behind_s) <= _LONGEST_DELAY_S:
             differs = behind_s > 0.0 and _misses_readings(likeness, station.clock)
         elif station.address >= 0 and feed.connected + LIVE_S < station.time < feed.live:
-            differs |= not sightings[find(sightings, key_of(row, station.address))].key
+            differs |= not find(sightings, regions[row], key_of(station.address)).key
         change = 1.0 if differs else -_FORGIVEN
         likeness.mismatches = min(max(likeness.mismatches + change, 0.0), _MISMATCHES + 1.0)
         if differs and likeness.mismatches >= _MISMATCHES:
             impose(feed.quarantine, Reason.TWO_STATIONS, now)
 
 
-@kernel
-def note_clocks(feeds: Array, receptions: Array) -> None:
-    for reception in receptions:
-        if is_time(reception.clock):
-            likeness = feeds[reception.receiver].likeness
-            likeness.clock = reception.clock
-            if reception.clock == likeness.awaited:
-                likeness.awaited = likeness.missed = 0
+@inner
+def note_clock(likeness: Record, clock: int) -> None:
+    """Take in a position's."""
+    if is_time(clock):
+        likeness.clock = clock
+        if clock == likeness.awaited:
+            likeness.awaited = likeness.missed = 0
 
 
 @inner

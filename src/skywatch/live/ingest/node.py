@@ -96,10 +96,7 @@ def warm() -> None:
     batcher.intake.reconnected(0, 1.0)
     batcher.intake.steady(1.0)
     list(Parser().parse_pieces([Piece(0, 1.0, b"")]))
-    frames = np.zeros(1, FRAME)
-    for feed, time in enumerate((100.0, 200.0)):  # one feed has a layout of its own
-        frames["receiver"] = feed
-        batcher.intake.take(frames, time)
+    batcher.intake.take(np.zeros(1, FRAME), 100.0)
     receptions = numbered(np.zeros(1, RECEPTION), 0)
     gossip.note(batch)
     Congestion().note(receptions, 1.0)
