@@ -24,8 +24,7 @@ SHELVED_MINUTES: Final = 20
 MOST_SHELVED: Final = 16_000_000
 """Receipts (510 MB) that have yet to find their runs."""
 CURRENT_S: Final = 10.0
-"""A receipt is in the hash table for one or two such spells. Every live copy is looked up there, so
-it must fit the processor's cache."""
+"""A receipt is in the hash table for one or two such spells."""
 
 UNWELL, SECOND, FIRST = range(1, 4)
 """The rank of a receipt's maker for its receiver. A node waits only for a higher one."""
@@ -49,6 +48,7 @@ _LONGEST_RUN: Final = 4096
 _BREAK_S: Final = 1.0
 _SOONER_S: Final = 0.1  # half a tick: nodes read at the same ticks, so this tells an earlier read
 _SMALLEST_TABLE: Final = 1 << 12
+_ROWS_PER_BYTE: Final = 2  # so at most one bit in eight is set
 _TWINS_S: Final = 2.0  # longer than any copy waits
 _AHEAD: Final = 16
 _NO_ROW = _UNFINISHED = -1
@@ -95,6 +95,8 @@ class Receipts:
     def __init__(self) -> None:
         self._table: Array = np.zeros(_SMALLEST_TABLE, RECEIPT)
         self._filled = 0  # rows, with the used ones
+        self._marks: Array = np.zeros(_SMALLEST_TABLE // _ROWS_PER_BYTE, np.uint8)
+        """A bit for each key, by its hash. It fits the processor's cache, as the table does not."""
         self._shelf: list[_Shelved] = []
         self._latest: Array = np.zeros(0, np.int32)  # by receiver; only `match` uses it
         self._spell = 0.0
@@ -141,14 +143,15 @@ class Receipts:
             self._latest = np.full(2 * most + 1, _NO_ROW, np.int32)
         whole = Matches(*(np.zeros(len(links), kind) for kind in (np.uint8, np.uint8, bool)))
         _chain(links, self._latest)
-        _match(links, self._table, *whole)
+        firsts = np.empty(len(links), np.uint32)
+        _match(links, firsts[: _list_marked(links, self._marks, firsts)], self._table, *whole)
         return [Matches(*(each[start:end] for each in whole)) for start, end in edges]
 
     def _enter(self, receipts: Array) -> None:
-        """Most look-ups find nothing, which takes long in a full table."""
-        if 3 * (self._filled + len(receipts)) > len(self._table):
+        if 2 * (self._filled + len(receipts)) > len(self._table):
             self._rebuild(len(receipts))
         keyed.move(receipts, self._table)
+        _mark(receipts, self._marks)
         self._filled += len(receipts)
 
     def _shelve(self, receipts: Array, now: float) -> None:
@@ -161,8 +164,9 @@ class Receipts:
         table = self._table
         kept = table.compress((table["count"] > 0) & (table["age"] < 2))
         size = max(4 << (len(kept) + more).bit_length(), _SMALLEST_TABLE)
-        self._table, self._filled = np.zeros(size, RECEIPT), len(kept)
-        keyed.move(kept, self._table)
+        self._table, self._filled = np.zeros(size, RECEIPT), 0
+        self._marks = np.zeros(size // _ROWS_PER_BYTE, np.uint8)
+        self._enter(kept)
 
 
 @kernel
@@ -207,17 +211,36 @@ def _chain(links: Array, latest: Array) -> None:
 
 
 @kernel
-def _match(links: Array, table: Array, ranks: Array, begun: Array, sooner: Array) -> None:
-    for first, link in enumerate(links):
-        prefetch(table[keyed.home_of(table, links[min(first + _AHEAD, len(links) - 1)].key)], 0, 1)
+def _mark(receipts: Array, marks: Array) -> None:
+    for receipt in receipts:
+        marks[receipt.key >> 8 & len(marks) - 1] |= 1 << (receipt.key >> 4 & 7)
+
+
+@kernel
+def _list_marked(links: Array, marks: Array, rows: Array) -> int:
+    """Lists those that may be the first of a receipt's run, and returns how many they are."""
+    count = 0
+    for row, link in enumerate(links):
+        rows[np.uint64(count)] = row
+        count += marks[link.key >> 8 & len(marks) - 1] >> (link.key >> 4 & 7) & 1
+    return count
+
+
+@kernel
+def _match(
+    links: Array, firsts: Array, table: Array, ranks: Array, begun: Array, sooner: Array
+) -> None:
+    for place, first in enumerate(firsts):
+        link, ahead = links[first], links[firsts[min(place + _AHEAD, len(firsts) - 1)]]
+        prefetch(table[keyed.home_of(table, ahead.key)], 0, 1)
         if ranks[first]:
             continue
         receipt = table[keyed.find(table, link.key)]
         if not receipt.count or receipt.receiver != link.receiver:
             continue
-        total = _sum_of(links, first, receipt.count)
+        total = _sum_of(links, np.int64(first).item(), receipt.count)
         if total == receipt.sum:
-            row = first
+            row = np.int64(first).item()
             for _ in range(receipt.count):
                 ranks[row], sooner[row] = receipt.rank, links[row].time < receipt.time - _SOONER_S
                 row = links[row].next
