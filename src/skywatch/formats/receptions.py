@@ -164,6 +164,8 @@ def _shard(stored: _Stored | _FirstStored, shard: int, shards: int) -> Batch:
 
 
 def _by_shard(records: Array, shards: int) -> list[Array]:
+    if shards == 1:
+        return [records]
     shard = shard_of(records["head"], shards)
     if np.any(shard[1:] < shard[:-1]):
         order = np.argsort(shard.astype(np.uint16), kind="stable")

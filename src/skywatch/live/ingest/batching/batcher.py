@@ -3,7 +3,7 @@
 import math
 import operator
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import chain
 from typing import Final
 
@@ -25,6 +25,7 @@ from skywatch.live.ingest.batching.quarantines import Quarantines
 from skywatch.live.ingest.batching.siblings import Siblings
 from skywatch.live.ingest.batching.spool_limits import SpoolLimits
 from skywatch.live.ingest.connections.connection import Connection, Sweep
+from skywatch.live.ingest.connections.direct import Reads
 from skywatch.live.ingest.connections.unknown_feeders import UnknownFeeders
 from skywatch_feed.decoder import whole_frames
 
@@ -75,8 +76,10 @@ class Batcher:
         self._time = max(math.ceil(now * _STAMPS_PER_S) / _STAMPS_PER_S, self._time)
         self.dropped, self._unsure, self._parted = [], [], []
         self.unknown.now = self._time
+        longer = [*filter(_only_has_more, sweep.changed)]
         # Those that have closed go first, so that the feeds which they leave go to open ones.
-        changed = sorted(sweep.changed + self.unknown.release_named(), key=_IS_CLOSED, reverse=True)
+        changed = [each for each in sweep.changed if not _only_has_more(each)]
+        changed = sorted(changed + self.unknown.release_named(), key=_IS_CLOSED, reverse=True)
         pieces = [piece for each in changed for piece in self._pieces_of(each)]
         frames = self._parse_pieces(pieces)
         changed += self._parted
@@ -89,7 +92,8 @@ class Batcher:
         self.frames_by_feed = np.bincount(frames["receiver"], minlength=len(self.feeds.table))
         self.quarantines.spread(self._time)
         self.intake.set_probation(np.isin(self.feeds.table["receiver"], self.on_probation))
-        batch = self.intake.take_parts(chain([frames], self._parse_reads(sweep)), self._time)
+        parts = chain([frames], self._parse_unread(longer), self._parse_sweep(sweep))
+        batch = self.intake.take_parts(parts, self._time)
         self._siblings.flag_excess(batch.receptions, self._time)
         for copies in (batch.receptions, batch.unplaced):
             self._date(copies)
@@ -132,12 +136,26 @@ class Batcher:
         )
         return batch._replace(uptimes=uptimes, squitters=squitters)
 
-    def _parse_reads(self, sweep: Sweep) -> Iterator[Array]:
-        yield from self._parser.parse_reads(sweep.reads, sweep.feeds, self._time)
+    def _parse_sweep(self, sweep: Sweep) -> Iterator[Array]:
+        yield from self._parse_reads(sweep.reads, sweep.feeds, sweep.plain)
+        sweep.unfinished[[*self._parser.unfinished]] = True
+
+    def _parse_unread(self, connections: list[Connection]) -> Iterator[Array]:
+        if connections:
+            reads = Reads.joined([each.unread for each in connections])
+            for each in connections:
+                each.unread = b""
+            feeds = np.array([each.feed for each in connections], np.int64)
+            yield from self._parse_reads(reads, feeds, connections)
+
+    def _parse_reads(
+        self, reads: Reads, feeds: Array, connections: Sequence[Connection]
+    ) -> Iterator[Array]:
+        yield from self._parser.parse_reads(reads, feeds, self._time)
         for index, rest in self._parser.unfinished.items():
-            sweep.plain[index].unread, sweep.unfinished[index] = rest, True
+            connections[index].unread = rest
         counts = self._parser.frames_by_read
-        self.frames_by_feed[sweep.feeds[counts > 0]] += counts[counts > 0]
+        self.frames_by_feed[feeds[counts > 0]] += counts[counts > 0]
         FRAMES.inc(int(counts.sum()))
 
     def _parse_pieces(self, pieces: list[Piece]) -> Array:
@@ -247,6 +265,12 @@ class Batcher:
             is_new = self.intake.are_new(copies["receiver"], self._thawed)
             _undate(copies, is_new | (copies["flags"] & CLOCKED == 0))
         _add_time_held(copies, self._time)
+
+
+def _only_has_more(connection: Connection) -> bool:
+    """Whether nothing is unusual but that its bytes are in `unread`, as after a late sweep."""
+    is_unusual = connection.closed or connection.early or connection.is_stale
+    return connection.is_plain and connection.feed >= 0 and not is_unusual
 
 
 @kernel

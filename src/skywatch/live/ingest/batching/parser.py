@@ -44,7 +44,7 @@ class Parser:
         """Start again, with room for the frames in this many bytes."""
         needed = max(size // SHORTEST_FRAME_BYTES + 1, _LEAST_ROOM)
         if not needed <= len(self._room) <= 8 * needed:
-            self._room = np.zeros(2 * needed, FRAME)
+            self._room = np.empty(2 * needed, FRAME)
         self._count = 0
 
     def parse_reads(self, reads: Reads, feeds: Array, time: float) -> Iterator[Array]:

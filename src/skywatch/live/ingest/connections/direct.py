@@ -3,7 +3,7 @@
 Python's own cost for each read is as large as the kernel's. See journal/socket-reads.md.
 """
 
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 from numba import types
@@ -17,6 +17,11 @@ class Reads(NamedTuple):
     data: Array
     starts: Array
     sizes: Array  # 0 at the end of a stream, and -1 if nothing came. An error ends the stream.
+
+    @classmethod
+    def joined(cls, parts: list[bytes]) -> Self:
+        sizes = np.array([*map(len, parts)], np.int64)
+        return cls(np.frombuffer(bytearray().join(parts), np.uint8), sizes.cumsum() - sizes, sizes)
 
     def of(self, index: int) -> bytes:
         start = self.starts[index]
