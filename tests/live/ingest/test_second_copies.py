@@ -25,7 +25,13 @@ from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.peers.reports import Report, as_bits
 from skywatch.live.ingest.recording import holding
 from skywatch.live.ingest.recording import parcels as recording
-from skywatch.live.ingest.recording.receipts import FIRST, KEPT_MINUTES, receipts_for
+from skywatch.live.ingest.recording.receipts import (
+    CURRENT_S,
+    FIRST,
+    KEPT_MINUTES,
+    Receipts,
+    receipts_for,
+)
 from skywatch.live.ingest.recording.recorder import Outlet, Recorder
 from skywatch.live.ingest.recording.spares import Spares, Tick
 from tests.storage.log.fake import MACHINES, FakeBus, now, simulate
@@ -450,6 +456,22 @@ def test_a_long_backlogs_receipts_wait_on_a_shelf_until_its_turn():
 
     assert spares.has_receipts and passed_on(spares, runs[2], START + 600.2) == 5
     assert [len(*spares.sift_backlog([run])) for run in runs] == [0, 0, 0]
+
+
+def test_receipts_from_between_two_parts_of_a_backlog_stay_on_the_shelf():
+    """Those that no run has used would otherwise pile up in the table, and slow every look-up."""
+    runs, shelf = [run_of_five() for _ in range(3)], Receipts()
+    for minute, run in enumerate(runs):
+        run["body"], run["server_time"] = minute, START + 60 * minute
+        receipts = receipts_for(run, np.ones(1, bool), np.zeros(0))
+        receipts["rank"] = FIRST
+        shelf.add(receipts, START + 600)
+    shelf.unshelve(runs)
+    for spell in range(3):
+        shelf.age(START + 600 + CURRENT_S * spell)
+
+    shelf.unshelve([runs[0], runs[2]])
+    assert [each.ranks.all() for each in shelf.match(runs)] == [True, False, True]
 
 
 @pytest.mark.parametrize(("minutes", "left"), [(KEPT_MINUTES, 0), (2 * KEPT_MINUTES, 5)])

@@ -6,6 +6,7 @@ whoever finds the same run in its own connection may drop it, but for copies tha
 See journal/spares.md.
 """
 
+import math
 from itertools import accumulate, pairwise
 from typing import Final, NamedTuple
 
@@ -13,6 +14,7 @@ import numpy as np
 
 from skywatch.base.cache import prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
+from skywatch.base.records import dealt
 from skywatch.core.intake import keyed
 from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import CLOCKED, EXCESS, TURN
@@ -117,17 +119,19 @@ class Receipts:
             self._spell, table = now // CURRENT_S, self._table
             self._shelf = [each for each in self._shelf if each.until > now]
             table["age"] += 1
-            self._shelve(table.compress((table["count"] > 0) & (table["age"] > 1)), now)
+            unused = table.compress((table["count"] > 0) & (table["age"] > 1))
+            spells, which = np.unique(unused["time"] // CURRENT_S, return_inverse=True)
+            for receipts in dealt(unused, which, len(spells)):  # so that they come back apart
+                self._shelve(receipts, now)
             self._rebuild(0)
 
     def unshelve(self, parts: list[Array]) -> None:
-        """Make ready for a `match` of old receptions."""
-        heard = (part["server_time"] - part["lag_s"] for part in parts)
-        first = min(each.min(initial=np.inf) for each in heard) - CURRENT_S
-        last = max(part["server_time"].max(initial=0.0) for part in parts) + _BREAK_S
+        """Make ready for a `match` of old receptions. Minutes may lie between two parts."""
+        firsts, lasts = np.array([_span_of(part) for part in parts]).T
+        firsts, lasts = firsts - CURRENT_S, lasts + _BREAK_S
         shelf, self._shelf = self._shelf, []
         for each in shelf:
-            if each.first <= last and (first <= each.last or not each.last):
+            if not each.last or np.any((each.first <= lasts) & (firsts <= each.last)):
                 self._enter(each.receipts)
             else:
                 self._shelf.append(each)
@@ -167,6 +171,15 @@ class Receipts:
         self._table, self._filled = np.zeros(size, RECEIPT), 0
         self._marks = np.zeros(size // _ROWS_PER_BYTE, np.uint8)
         self._enter(kept)
+
+
+@kernel
+def _span_of(receptions: Array) -> tuple[float, float]:
+    """From the first hearing to the last read."""
+    first, last = math.inf, -math.inf
+    for copy in receptions:
+        first, last = min(first, copy.server_time - copy.lag_s), max(last, copy.server_time)
+    return first, last
 
 
 @kernel

@@ -15,7 +15,7 @@ import numpy as np
 from prometheus_client import Counter
 
 from skywatch.base.jit import Array, kernel
-from skywatch.base.records import join
+from skywatch.base.records import dealt, join
 from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
 from skywatch.live.ingest.recording.receipts import (
     RECEIPT,
@@ -213,6 +213,7 @@ def warm() -> None:
     spares.hear(receipts)
     spares.sift(empty_batch()._replace(receptions=copies), Tick(1.0, 0.2, 0.8), None)
     spares.sift_backlog([copies])
+    dealt(receipts, np.zeros(1), 1)
 
 
 def _lot_of(copies: Array, tick: Tick, *, is_slow: bool) -> Lot:
