@@ -13,6 +13,7 @@ import scipy
 from skywatch.base.jit import Array
 from skywatch.live.delivery.crowds import BURST_S
 from skywatch.live.delivery.grouping import FEWEST, HEARD_WITHIN_KM, Area, Source
+from skywatch.live.delivery.membership import among
 from skywatch.live.delivery.scene import Scene
 from skywatch.live.delivery.stories import length
 
@@ -183,4 +184,4 @@ def _silent(scene: Scene, there: Array) -> int:
         ~scene.has_recovered[newest] & (scene.last_seen[newest] > scene.judged - _CROSSING_S)
     ]
     is_heard = np.isin(scene.aircraft[rows], scene.aircraft[scene.goes_on])
-    return int((~is_heard & ~np.isin(scene.aircraft[rows], scene.census.aircraft)).sum())
+    return int((~is_heard & ~among(scene.aircraft[rows], scene.census.aircraft)).sum())

@@ -10,6 +10,7 @@ from skywatch.base import hexagons
 from skywatch.base.jit import Array
 from skywatch.cluster.registry import Operator
 from skywatch.formats.regions import region_polygons
+from skywatch.live.delivery.membership import among
 
 _STEP_DEGREES = 0.05  # along a border
 
@@ -30,7 +31,7 @@ class _Region:
     def rows(self, cells: Array) -> Array:
         if not np.array_equal(cells, self._last[0]):
             lat, lon = middles(cells).T
-            inside = shapely.intersects_xy(self._area, lon, lat) | np.isin(cells, self._on_border)
+            inside = shapely.intersects_xy(self._area, lon, lat) | among(cells, self._on_border)
             self._last = cells, np.flatnonzero(inside)
         return self._last[1]
 

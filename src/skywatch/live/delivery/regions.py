@@ -106,7 +106,8 @@ class Regions:
             both = np.stack([rows, rows + count])
             inside = shapely.intersects_xy(self._fleet_areas[owners], lon[both], lat[both])
             pairs = np.concatenate([pairs, (owners * count + rows)[inside.any(axis=0)]])
-        owners, rows = np.divmod(np.unique(pairs), count)
+        pairs.sort()  # `np.unique` would hash them, which is several times slower
+        owners, rows = np.divmod(pairs[np.diff(pairs, prepend=-1) > 0], count)
         present, starts = np.unique(owners, return_index=True)
         names = [self._ids[owner] for owner in present.tolist()]
         return Recipients(names, [*starts.tolist(), len(rows)], rows.astype("u4"))

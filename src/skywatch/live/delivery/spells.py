@@ -73,6 +73,7 @@ class Followed:
 class Spells:
     def __init__(self, saved: Iterable[Spell] = ()) -> None:
         self.followed: dict[str, Followed] = {}  # by key, oldest first
+        self._by_aircraft: dict[tuple[int, Effect], dict[str, Followed]] = {}  # those again
         self._newest: dict[tuple[int, Effect], Followed] = {}
         self._unplaced: dict[int, Followed] = {}  # those that have just recovered, by aircraft
         self._stretches = Stretches()
@@ -155,8 +156,11 @@ class Spells:
             ):
                 spell.ending = "unheard"
             elif spell.ending and not (is_kept(spell) or is_news or _is_due(each, judged)):
-                del self.followed[key]
-                if self._newest.get(name := (int(spell.aircraft, 16), spell.effect)) is each:
+                name = int(spell.aircraft, 16), spell.effect
+                del self.followed[key], self._by_aircraft[name][key]
+                if not self._by_aircraft[name]:
+                    del self._by_aircraft[name]
+                if self._newest.get(name) is each:
                     del self._newest[name]
         self._unplaced = {
             address: each
@@ -179,6 +183,7 @@ class Spells:
     def _begin(self, spell: Spell) -> Followed:
         name = int(spell.aircraft, 16), spell.effect
         self.followed[spell.key] = each = Followed(spell, None, spell.heard, spell.last_seen)
+        self._by_aircraft.setdefault(name, {})[spell.key] = each
         each.is_over = spell.ending == "recovered"
         older = self._newest.get(name)
         if older and older.spell.since > spell.since and spell.effect != "spoofed":
@@ -190,13 +195,10 @@ class Spells:
         return each
 
     def _take_stretches(self, stretches: Iterable[Stretch]) -> None:
-        by_aircraft: dict[tuple[str, Effect], list[Followed]] = {}
         for stretch in stretches:
-            for each in () if by_aircraft else self.followed.values():  # most ticks have none
-                by_aircraft.setdefault((each.spell.aircraft, each.spell.effect), []).append(each)
             effect: Effect = "degraded" if stretch.run["degraded"] else "no_fix"
-            name = f"{stretch.run['aircraft']:06x}", effect
-            self._take_stretch(stretch, *name, by_aircraft.setdefault(name, []))
+            known = [*self._by_aircraft.get((stretch.run["aircraft"], effect), {}).values()]
+            self._take_stretch(stretch, f"{stretch.run['aircraft']:06x}", effect, known)
 
     def _take_stretch(
         self, stretch: Stretch, aircraft: str, effect: Effect, known: list[Followed]
