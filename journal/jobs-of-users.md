@@ -51,6 +51,19 @@ So the 3 s hold up to about 2 million spells of one operator. Beyond that, each 
 
 The map of interference had two entries a minute, or 89,000 a month. The dispatcher now also saves each day's total, in a ledger that is never trimmed. A flight counts in the one band of levels in which it entered a cell, so that bands add up.
 
+## Playback at peak
+
+`benchmarks.looking_back` ran 205 s into `bench peak`, which had 14 cores of an idle machine. The two commits ran in turn on three seeds, with three requests each.
+
+| seconds | 40cb443f | 99e08d0d |
+| --- | --- | --- |
+| verdicts of the last 30 s | 1.5 to 1.9 | 1.1 to 1.3 |
+| of an archived 30 s | 0.5 to 0.7 | 0.5 to 0.8 |
+| tracks of the last 150 s | 2.8 to 3.5 | 0.6 to 0.8 |
+| the traffic picture; a route of 100 waypoints | under 0.2 | under 0.2 |
+
+So the aim of 2 s is met on machines of the advised size. It is [missed on a full one](gateway-cost.md#looking-back-at-peak).
+
 ## The public map
 
 A map of all flights would draw a disc round each lone receiver. Showing only well-covered cells would leave arcs, and would leak the present coverage. So it has only the cells that were often affected, whose places come from tracks or claims.

@@ -289,6 +289,7 @@ For each, a test stages two worlds that give the same bytes.
 - [late-though-newest](late-though-newest.md): A message gets a late verdict though no later one has a seq
 - [late-turn-misdated](late-turn-misdated.md): A turning aircraft's late verdicts had the wrong `time`
 - [late-verdict-unrouted](late-verdict-unrouted.md): A late verdict with no position missed its aircraft's operator
+- [late-verdicts-overlooked](late-verdicts-overlooked.md): `rescore` and exports by area overlooked what was judged over ten minutes late
 - [later-step-blinds-look](later-step-blinds-look.md): A second look lost its clocks to a step that was still to come
 - [layout-on-full-disk-stops-machine](layout-on-full-disk-stops-machine.md): A new layout stopped a machine whose disk was full
 - [leak-cure-holds-webhooks](leak-cure-holds-webhooks.md): The runbook's cure for a leaked folder left every webhook silent

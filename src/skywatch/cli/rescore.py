@@ -19,6 +19,7 @@ from skywatch.cli._paths import FOLDER
 from skywatch.cli._selecting import TIME_HELP, Wanted, unix_time
 from skywatch.cli._stored import gathered, last_step, stored
 from skywatch.cluster.config import Config
+from skywatch.core.engine.backlogs import LATEST_ALERT_S
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.model.model import Model
 from skywatch.formats.alerts import Alert
@@ -37,7 +38,6 @@ LEAD_IN_S = 120.0
 """Run before the period and not compared, so that clocks and tracks are learned again."""
 LEAD_OUT_S = 15.0
 LONGEST_S = 31 * 86_400.0
-_LATE_S = 600.0  # a stored verdict that was issued later than this is not looked for
 _NAMED = 20
 
 
@@ -97,16 +97,15 @@ async def _read_stored(
     async with stored(config, Wanted(period, [], None, []), None) as (history, extent, _, registry):
         if period.since + LEAD_IN_S < await history.archive.whole_from():
             raise InputError("the retention has deleted most frames of that time")
-        issued = Selection(period._replace(until=period.until + _LATE_S))
         schema = verdict_table().select(comparing.COLUMNS).schema
         with table_writer(out, schema) as write:
-            async for table in export.verdicts(history, extent, issued, lists=False, sent=period):
+            async for table in export.verdicts_on(history, extent, Selection(period)):
                 await asyncio.to_thread(write, table.select(schema.names).cast(schema))
         steps = steps_from(history.store, period.since, await last_step(config, history.store))
         alerts = []
         async with contextlib.aclosing(steps):
             async for step in steps:
-                if step.time > period.until + _LATE_S:
+                if step.time > period.until + LATEST_ALERT_S:
                     break
                 alerts += [each.alert for each in step.deliveries]
         model = model or await model_at(history, extent, period.since)

@@ -32,7 +32,7 @@ from skywatch.offline.files.recordings import read_frames
 from skywatch.offline.files.writer import recording_writer, table_writer
 from tests.core.intake.streams import START
 from tests.history.archive.exported import frames_of
-from tests.history.archive.rig import by_aircraft
+from tests.history.archive.rig import by_aircraft, random_outcome
 from tests.history.archive.test_archive import written
 from tests.live.delivery.outcomes import WEST
 from tests.live.ingest.made_up import AIRCRAFT, RECEIVERS
@@ -89,6 +89,33 @@ def test_a_selection_gives_the_same_rows_as_a_filter_of_everything(
         assert sorted(frames_of(recording)["id"]) == rows["id"].tolist() != []
 
     run(story, shards=2)
+
+
+@pytest.mark.parametrize("running_s", [20, 200])
+def test_verdicts_that_came_an_hour_late_are_found_by_when_their_messages_were_sent(
+    run, monkeypatch, running_s
+):
+    def late_outcome(*arguments):
+        outcome = random_outcome(*arguments)
+        outcome.verdicts["time"] -= 3600
+        return outcome
+
+    monkeypatch.setattr("tests.history.archive.rig.random_outcome", late_outcome)
+
+    async def story(rig):
+        await asyncio.sleep(running_s)
+        rig.pipeline.kill()
+        extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
+        selection = Selection(Period(START - 3600, START - 3590), (), (Box(-180, -90, 180, 90),))
+        made = rig.written_verdicts("shard-0-0")
+        made = made.filter(selection.period.has(made["time"].to_numpy()))
+        made = made.filter(selection.areas[0].has(made))
+        found = by_aircraft([t async for t in export.verdicts_on(history, extent, selection)])
+        assert set() < set(made["id"].to_pylist()) <= {row["id"] for row in found}
+        spells = await export.spells_in(history, extent, selection)
+        assert spells.has(heads_of(made), made["time"].to_numpy()).all()
+
+    run(story)
 
 
 def random_selection(random):

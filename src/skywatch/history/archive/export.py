@@ -113,11 +113,17 @@ def with_twins(selection: Selection) -> Period:
 
 async def spells_in(history: History, extent: Extent, selection: Selection) -> Spells:
     """When each aircraft's verdicts or track put it in the selection's areas."""
-    issued = Period(selection.period.since - _GAP_S, selection.period.until + SAME_WITHIN_S)
-    wanted, sent = selection._replace(period=issued), selection.period.widened(_GAP_S)
-    judged = verdicts(history, extent, wanted, lists=False, sent=sent)
-    sources = judged, tracks(history, extent, wanted)
+    sent = selection.period.widened(_GAP_S)
+    issued = Period(sent.since, selection.period.until + SAME_WITHIN_S)
+    judged = verdicts_on(history, extent, selection._replace(period=sent))
+    sources = judged, tracks(history, extent, selection._replace(period=issued))
     return Spells([spell for each in sources async for table in each for spell in _spells(table)])
+
+
+def verdicts_on(history: History, extent: Extent, sent: Selection) -> AsyncIterator[pa.Table]:
+    """Those on the messages of a period, however late, and perhaps others. Without `receptions`."""
+    issued = sent._replace(period=Period(sent.period.since))
+    return verdicts(history, extent, issued, lists=False, sent=sent.period)
 
 
 def _spells(table: pa.Table) -> Iterator[tuple[int, Period]]:
