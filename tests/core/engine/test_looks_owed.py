@@ -54,6 +54,16 @@ def test_a_span_that_a_crowd_heard_promptly_is_owed_none(stalled, is_owed):
     assert owed(stage) == pytest.approx([40, 60] * is_owed, abs=1)
 
 
+@pytest.mark.parametrize(("trusted", "back_s"), [(2, 60), (4, 80), (4, 60), (12, 60)])
+def test_a_crowd_without_clocks_stands_in_for_no_hearers_that_have_them(trusted, back_s):
+    stage, stalled, crowd = Stage(trusted + 12), range(trusted), range(trusted, trusted + 12)
+    stage.model.clocks["island"][trusted:] = 0
+    stage.fly(0, 100, by=crowd)
+    hold(stage.fly(0, 40, by=stalled).fly(back_s, 100, by=stalled), 40, 60, 70, by=stalled)
+    since, until = owed(stage)
+    assert since < 51 and until == pytest.approx(60, abs=1)
+
+
 @pytest.mark.parametrize(("from_s", "is_owed"), [(0, False), (-10, True)])
 def test_undated_copies_are_owed_one_only_if_some_are_from_before_the_crowds(from_s, is_owed):
     stage = crowd_without_clocks().fly(0, 30, by=range(3, 16))

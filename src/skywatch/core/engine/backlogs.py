@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from skywatch.base.jit import Array
 from skywatch.core.engine.callsigns import callsign_of
 from skywatch.core.engine.judging import arrears, incidents
-from skywatch.core.engine.judging.context import Work
+from skywatch.core.engine.judging.context import Tick, Work
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.outcome import IncidentChange, incident_id
 from skywatch.core.engine.roster import Roster
@@ -50,9 +50,9 @@ class Backlogs:
     def __init__(self) -> None:
         self.due = self._worth_a_look_at = math.inf
 
-    def note(self, sky: Sky, receptions: Array, slots: Array, now: float) -> None:
-        if arrears.note(sky.aircraft, receptions, slots, now):
-            self.due = now
+    def note(self, sky: Sky, receptions: Array, slots: Array, tick: Tick) -> None:
+        if arrears.note(sky.aircraft, receptions, slots, tick.clocks, tick.now):
+            self.due = tick.now
 
     def advance(self, sky: Sky, now: float, review: Review, work: Work) -> None:
         if review.looked:

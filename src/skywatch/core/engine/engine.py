@@ -205,7 +205,7 @@ class Engine:
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
             if roster.sky.spare_memos[0] < MOST_AT_ONCE:
                 roster.sweep_memos(roster.sky.aging[0])
-        self._backlogs.note(roster.sky, receptions, slots, tick.now)  # as they are now dated
+        self._backlogs.note(roster.sky, receptions, slots, tick)  # as they are now dated
 
     def _visit(self, due: Array, tick: Tick) -> None:
         sky, out = self._roster.sky, self._out

@@ -8,6 +8,8 @@
 
 One stalled feed is no worse than one missing receiver, so it costs no look. Nor do many, while a
 *crowd* of others was prompt: if those gave no fine verdict, more copies would give none either.
+Unless they have clocks that the crowd lacks. So a crowd that is short of usable clocks stands in
+for only one late hearer that has one, and for none once the aircraft has had a crowd with clocks.
 """
 
 import math
@@ -39,7 +41,7 @@ _FIRST_SEQS: Final = 3  # the messages of one `GLITCH_S`
 
 
 @kernel
-def note(fleet: Rows[Aircraft], receptions: Array, slots: Array, now: float) -> bool:
+def note(fleet: Rows[Aircraft], receptions: Array, slots: Array, clocks: Array, now: float) -> bool:
     """Take in a tick's copies. Returns whether any span has grown."""
     grown = False
     for row, copy in enumerate(receptions):
@@ -56,24 +58,32 @@ def note(fleet: Rows[Aircraft], receptions: Array, slots: Array, now: float) -> 
                 arrears.began, arrears.since, arrears.until = now, since, until
             arrears.since, arrears.until = min(arrears.since, since), max(arrears.until, until)
             arrears.grew, grown = now, True
+        if not arrears.had_timed_crowd and clocks[copy.receiver].island:
+            if arrears.late_clock and arrears.late_clock != copy.receiver + 1:
+                arrears.crowded_since = max(arrears.crowded_since, until)
+            else:
+                arrears.late_clock = copy.receiver + 1
         if until > arrears.returned:
             arrears.returned, arrears.receiver = until, copy.receiver
     return grown
 
 
 @inner
-def note_crowd(arrears: Arrears, message: Message, copies: Rows[Copy]) -> None:
+def note_crowd(arrears: Arrears, message: Message, copies: Rows[Copy], clocks: Array) -> None:
     """Take in a message as it settles."""
-    time, prompt = message.claim.time, 0
+    time, prompt, timed = message.claim.time, 0, 0
     if message.count < _CROWD or message.arrived > time + LIVE_S:
         return
     for copy in copies[message.copies : message.copies + message.count]:
-        prompt += copy.flags & (CLOCKED | BACKLOG | HEARSAY) == CLOCKED
-        if prompt == _CROWD:
-            if time > arrears.crowded_until + GLITCH_S and message.seq > _FIRST_SEQS:
-                arrears.crowded_since = time
-            arrears.crowded_until = max(arrears.crowded_until, time)
-            return
+        if copy.flags & (CLOCKED | BACKLOG | HEARSAY) == CLOCKED:
+            prompt, timed = prompt + 1, timed + (clocks[copy.receiver].island != 0)
+        if timed == _CROWD:
+            arrears.had_timed_crowd = True
+            break
+    if (timed if arrears.had_timed_crowd else prompt) >= _CROWD:
+        if time > arrears.crowded_until + GLITCH_S and message.seq > _FIRST_SEQS:
+            arrears.crowded_since = max(arrears.crowded_since, time)
+        arrears.crowded_until = max(arrears.crowded_until, time)
 
 
 @kernel

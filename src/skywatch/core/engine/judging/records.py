@@ -142,6 +142,8 @@ class Arrears(Row):
     owed_until: Float64
     crowded_since: Float64  # its latest run of messages that a crowd heard; 0 if from its first
     crowded_until: Float64
+    late_clock: Int32  # the first late hearer that had a usable clock, plus one
+    had_timed_crowd: bool  # a crowd whose clocks were usable has heard it
 
 
 class Sighted(Row):
