@@ -186,3 +186,12 @@ def test_a_calibrator_that_skips_two_seconds_in_three_starts_and_asks_for_no_mor
         behind.clocks = behind.calibrator.publish(START + behind.elapsed_s)
     assert behind.usable.mean() > 0.9
     assert np.median(behind.clocks["share"] / prompt.clocks["share"]) < 1.5
+
+
+def test_a_clock_that_only_two_aircraft_ever_watch_does_not_stay_young():
+    world = World(6, receivers=8, aircraft=2, side_m=100e3, hearing=0.9)
+    world.run(20)
+    young_m_s = np.median(world.clocks["wander_m_s"])
+    world.run(280)
+    assert world.usable.all()
+    assert np.median(world.clocks["wander_m_s"]) < 0.6 * young_m_s

@@ -29,6 +29,7 @@ _SLIPS_REMEMBERED_S: Final = 3600.0
 _USUAL_SLIPS, _USUAL_SLIPS_IN_S = 1.0, 9000.0  # taken as seen, before any clock has been watched
 _OTHERS_SLIPS: Final = 0.5  # the whole network's rate counts for so many of a clock's own
 _RESTLESS_M2_S3, _KNOWN_S = 10.0, 40.0  # any clock may wander so, until it has been watched
+_WATCHED_BY_TWO: Final = 0.25
 _BRIDGE_EVERY_S: Final = 2.0
 _MAX_BIAS_M: Final = 400.0
 _LEAST_BIAS_M: Final = 15.0
@@ -57,7 +58,7 @@ def age(tracks: Array, now: float, elapsed_s: float, sampled_s: float, due: Arra
         track = tracks[receiver]
         track.faults *= fade
         track.slips *= remembered
-        track.lined_s = track.lined_s * remembered + elapsed_s * is_fresh(track, now)
+        track.lined_s = track.lined_s * remembered + elapsed_s * _watchfulness(track, now)
         track.moves *= settling if track.moves > MOVING else fade
         if track.island and _has_lapsed(track, now):
             track.island, track.due = 0, now
@@ -69,6 +70,12 @@ def age(tracks: Array, now: float, elapsed_s: float, sampled_s: float, due: Arra
         if track.borders and sound:
             track.due = min(track.due, now + _BRIDGE_EVERY_S)
         due[receiver] = needy and track.due <= now and now - track.heard < FRESH_S
+
+
+@inner
+def _watchfulness(track: Record, now: float) -> float:
+    """Two aircraft can miss a wrong rate for a while. But a thin sky seldom has a third."""
+    return 1.0 if is_fresh(track, now) else _WATCHED_BY_TWO * (now - vouched_at(track) < FRESH_S)
 
 
 @inner
