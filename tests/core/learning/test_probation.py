@@ -163,6 +163,9 @@ def test_a_receivers_figures_are_those_of_what_it_heard(world, monkeypatch):
     assert 0.5 * len(addresses) < figures.aircraft <= len(addresses)
     assert 100 < figures.range_km < 500
     assert 3 < figures.clock_partners < len(listed[0])
+    for samples in recollection._samples:
+        samples.copies["reading_s"][samples.copies["receiver"] == row] = np.nan
+    assert recollection.of(row, pipeline.model) == figures._replace(clock_partners=0)
     most = max(recollection.of(n, pipeline.model).incidents_helped for n in range(len(listed[0])))
     assert 0 < most <= len({each.aircraft for each in alerts})
     now, rows = frames["server_time"].max(), range(len(listed[0]))

@@ -19,7 +19,7 @@ _MOST_NAMED: Final = 10
 class Figures(NamedTuple):
     aircraft: int
     range_km: float | None  # to the furthest of them that is believed
-    clock_partners: int  # usable clocks that heard the same messages
+    clock_partners: int  # usable clocks that heard the messages that it timed
     incidents_helped: int  # suspect aircraft that it was a witness to
     counted_since: float | None
 
@@ -60,7 +60,8 @@ class Recollection:
                 continue
             heard = messages[messages["first"].searchsorted(own, "right") - 1]
             aircraft.update(heard["aircraft"].tolist())
-            for first, count in heard[["first", "count"]].tolist():
+            timed = np.isfinite(copies["reading_s"][own]) & (copies["flags"][own] & HEARSAY == 0)
+            for first, count in heard[["first", "count"]][timed].tolist():
                 partners.update(copies["receiver"][first : first + count].tolist())
             sure = heard.compress((heard["hearers"] >= 2) & (heard["standing"] & DOUBTED == 0))
             ranges_m = np.linalg.norm([sure[axis] - site[axis] for axis in "xyz"], axis=0)
