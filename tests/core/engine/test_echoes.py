@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from benchmarks import unkind
 from skywatch.base.geo import LIGHT_M_S, distance_m, to_point
 from skywatch.core.model.clocks import Proof
 from tests.core.engine.stage import HEAD, HEIGHT_M, Stage, cruise, near, passing_by
@@ -107,3 +108,8 @@ def test_a_drag_that_two_clocks_see_is_alerted_only_once_no_echo_gives_its_recep
     assert (max(np.ptp(further_m(t)) for t in range(180)) > 900) == is_alerted
     drag.run()
     assert len(opened_at(drag)) == is_alerted
+
+
+def test_a_thin_coast_that_once_alerted_an_honest_drift_has_no_false_incident():
+    grade, _ = unkind.run(None, unkind.trial_of("thin-coasts", 140205))
+    assert grade.flight_hours > 100 and not grade.false_incidents

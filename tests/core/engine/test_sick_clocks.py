@@ -57,9 +57,11 @@ def test_nineteen_points_in_twenty_are_inside_their_radius(receivers, fault):
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-@pytest.mark.parametrize("receivers", [3, 4, 6])
-def test_so_they_are_on_bearings_that_may_echo(receivers, fault):
-    assert_inside(receivers, fault, 0, 0.3 if receivers > 3 else 0.09)
+@pytest.mark.parametrize(
+    ("receivers", "least_hz"), [(3, 0.2), (4, 0.3), (5, 0.5), (6, 0.5), (8, 0.5)]
+)
+def test_so_they_are_on_bearings_that_may_echo(receivers, least_hz, fault):
+    assert_inside(receivers, fault, 0, least_hz)
 
 
 @pytest.mark.parametrize("seed", [1, 7])
