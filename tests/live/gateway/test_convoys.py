@@ -97,6 +97,23 @@ def test_streams_of_uneven_speed_that_come_back_one_by_one_read_the_log_once(see
     assert len(fetched) < 1.5 * TICKS * SHARDS
 
 
+def test_a_gateway_that_is_too_busy_for_any_stream_to_keep_pace_still_reads_the_log_once(fetched):
+    class SlowTurns(asyncio.Lock):
+        async def __aenter__(self):
+            await self.acquire()
+            await asyncio.sleep(0.5)
+
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            fetched.clear()
+            gateway.feed.catching_up = SlowTurns()
+            streams = (catch_up(gateway, name, lambda: 0) for name in ["west", "east"] * 6)
+            await asyncio.gather(*streams)
+
+    simulate(scenario, seed=0)
+    assert len(fetched) < 1.5 * TICKS * SHARDS
+
+
 def test_a_stream_that_cannot_keep_pace_is_left_behind():
     async def scenario(world):
         async with feed_after_the_ticks(world) as gateway:

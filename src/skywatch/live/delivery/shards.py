@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import AsyncGenerator, Coroutine, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Final, NamedTuple
 
 from skywatch.base.packing import pack
@@ -22,6 +23,8 @@ _PROBE_S: Final = HOLD_S + 0.1
 _LOG_AFTER_PROBES: Final = 5  # by then a standby would have taken over and answered
 _ANSWER_S: Final = 4.0  # then all that is outstanding is given up, and asked again
 _PAUSE_S: Final = 10.0
+_DECODER: Final = ThreadPoolExecutor(1, "ticks")
+"""On the event loop, a tick of each shard in every turn would crowd out live work, and sending."""
 
 
 class _Paused(NamedTuple):
@@ -87,12 +90,16 @@ class ShardReader:
         else:
             entries = log.read(excerpt.last + 1, last, far)
         for _ in range(min(READ_TICKS, last - excerpt.last)):
-            excerpt.extend(query, decode_tick((await anext(entries)).data))
+            data = (await anext(entries)).data
+            await asyncio.get_running_loop().run_in_executor(_DECODER, _take, excerpt, query, data)
             if excerpt.size > min(READ_BYTES, OPERATOR_BYTES * max(len(query.operators), 1)):
                 break
-            await asyncio.sleep(0)  # live work gets a turn between any two
         excerpt.more = not excerpt.watermark.successors
         if excerpt.more and excerpt.last < last and excerpt.last not in self._paused:
             expiry = asyncio.get_running_loop().call_later(_PAUSE_S, self._paused.pop, excerpt.last)
             self._paused[excerpt.last] = _Paused(entries, last, expiry)
         return excerpt
+
+
+def _take(excerpt: Excerpt, query: Query, entry: bytes) -> None:
+    excerpt.extend(query, decode_tick(entry))

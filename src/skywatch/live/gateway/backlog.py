@@ -9,6 +9,7 @@ rest, which would otherwise keep to their pace.
 import asyncio
 import math
 from collections import Counter
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 from skywatch.base.errors import FormatError
@@ -32,8 +33,9 @@ class _Want(NamedTuple):
     operator: str
     after: int
     client: object
+    clock: Callable[[], float]
     keeps_pace: bool = True
-    due: float = 0.0  # once it has been served: by when it should ask again
+    due: float = 0.0  # once it has been served: when, by its clock, it should ask again
 
 
 class Backlog:
@@ -53,14 +55,23 @@ class Backlog:
         self._large: set[str] = set()  # operators
         self._serving: asyncio.Task[None] | None = None
 
-    def page(self, operator: str, after: int, client: object = None) -> asyncio.Future[Page]:
+    def page(
+        self,
+        operator: str,
+        after: int,
+        client: object = None,
+        clock: Callable[[], float] | None = None,
+    ) -> asyncio.Future[Page]:
         """A page of what follows that entry, or `Trimmed`. Cancel it to leave the queue.
 
         A `client`, which is anything hashable, is expected to ask again until it is excused.
+        Its pace is judged by its own `clock`, which stops while this gateway keeps it waiting.
+        Or a busy gateway would find them all slow, and read the log again for each.
         """
         loop, last = asyncio.get_running_loop(), self._expected.pop(client, None)
         wanted: asyncio.Future[Page] = loop.create_future()
-        self._waiting[wanted] = _Want(operator, after, client, not last or loop.time() <= last.due)
+        keeps_pace = not last or last.clock() <= last.due
+        self._waiting[wanted] = _Want(operator, after, client, clock or loop.time, keeps_pace)
         wanted.add_done_callback(self._leave)
         if self._serving is None or self._serving.done():
             self._serving = asyncio.create_task(self._serve())
@@ -110,11 +121,11 @@ class Backlog:
         }
         share_out([page], self._registry, Counter(want.operator for want in served.values()))
         self._note_sizes(page)
-        made_in_s = (page.last - page.query.after) * self._tick_s
-        due = asyncio.get_running_loop().time() + made_in_s / LEAST_PACE
+        allowed_s = (page.last - page.query.after) * self._tick_s / LEAST_PACE
         for wanted, want in served.items():
             wanted.set_result(page)
             if want.client:
+                due = want.clock() + allowed_s
                 self._expected[want.client] = want._replace(after=page.last, due=due)
 
     def _note_sizes(self, page: Page) -> None:
@@ -126,11 +137,11 @@ class Backlog:
 
     def _next_query(self) -> Query | None:
         """For the client that has waited longest, of those that wait for no other."""
-        now, large = asyncio.get_running_loop().time(), self._large
+        large = self._large
         awaited = {
             (want.operator in large, want.after)
             for want in self._expected.values()
-            if want.keeps_pace and now < want.due
+            if want.keeps_pace and want.clock() < want.due
         }
         for first in self._waiting.values():
             kind, least = first.operator in large, first.after - NEAR_TICKS

@@ -51,6 +51,8 @@ class VerdictStream:
         self._draft_kind = self._draft_bytes = 0
         self._news = asyncio.Event()
         self._is_catching_up = False  # this poll sent from the backlog
+        self._loop = asyncio.get_running_loop()
+        self._queued_at, self._queued_s = math.inf, 0.0  # for its turn: since when, and before that
         feed.following[place] = Follower(operator, self._news)
 
     def close(self) -> None:
@@ -92,8 +94,17 @@ class VerdictStream:
         """Until the next poll. Only one stream catches up in a turn of the event loop."""
         await (asyncio.sleep(0) if self._room <= 0 else self._news.wait())
         if self._is_catching_up:
-            async with self._feed.catching_up:
-                await asyncio.sleep(0)
+            self._queued_at = self._loop.time()
+            try:
+                async with self._feed.catching_up:
+                    await asyncio.sleep(0)
+            finally:
+                self._queued_s += self._loop.time() - self._queued_at
+                self._queued_at = math.inf
+
+    def _own_time(self) -> float:
+        """It stands still while the stream waits for its turn to catch up."""
+        return min(self._loop.time(), self._queued_at) - self._queued_s
 
     def _send_pages(self) -> None:
         """The shards take turns, a page each, until none has any more or there is no room."""
@@ -139,7 +150,8 @@ class VerdictStream:
             ring = feed.rings[shard]
             if (page := ring.after(self._operator, number)) or number >= ring.last:
                 return page
-        cursor.wanted = feed.backlog(generation, shard).page(self._operator, number, cursor)
+        backlog = feed.backlog(generation, shard)
+        cursor.wanted = backlog.page(self._operator, number, cursor, self._own_time)
         cursor.wanted.add_done_callback(lambda _: self._news.set())
         return None
 
