@@ -9,6 +9,7 @@ import zstandard
 from msgspec.structs import replace
 
 from skywatch.base import edition
+from skywatch.base.compression import compress, decompress
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.outcome import LOST, VERDICT, Outcome
 from skywatch.formats.narrow_ids import NarrowIds
@@ -61,12 +62,12 @@ def decode_answer(data: bytes) -> Answer:
 
 def _packed(answer: Answer, squeezed: bool) -> bytes:
     data = pack(FORMAT, answer)
-    return zstandard.compress(data, 1) if squeezed else data
+    return compress(data) if squeezed else data
 
 
 def _unpacked(data: memoryview) -> Answer:
     is_squeezed = data[: len(zstandard.FRAME_HEADER)] == zstandard.FRAME_HEADER
-    return unpack(FORMAT, zstandard.decompress(data) if is_squeezed else bytes(data), Answer)
+    return unpack(FORMAT, decompress(data) if is_squeezed else bytes(data), Answer)
 
 
 def _outcomes(answer: Answer) -> list[Outcome]:
