@@ -22,7 +22,7 @@ def warm_receptions(sky: Sky, receptions: Array, slots: Array, scratch: Array) -
     row = count = new = 0
     while count < BLOCK and row < min(len(slots), _RECEPTIONS):
         slot, bits = slots[row], 0
-        prefetch(sky.aircraft[slot], 0, 1)
+        prefetch(sky.aircraft[slot], 0, LINE + 1)
         while row < len(slots) and slots[row] == slot:
             bits, row = bits | bit_of(int(np.int64(receptions[row].body))), row + 1
         cursors[count], sought[count], count = slot, bits, count + 1
@@ -54,6 +54,7 @@ def warm_next_feed(receptions: Array, row: int, feeds: Rows[Feed]) -> None:
     receiver = receptions[min(row + _FEEDS_AHEAD, len(receptions) - 1)].receiver
     if receiver < len(feeds):
         prefetch(feeds[receiver], 0, 1)
+    prefetch(receptions[min(row + 2 * _RECEPTIONS, len(receptions) - 1)], 0, 1)
 
 
 @inner
