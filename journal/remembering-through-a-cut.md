@@ -27,6 +27,11 @@ The sky is `mixed`, with 30 receivers that each feed two nodes, and 60 aircraft.
 
 The first two took 20.3 and 20.7 s of CPU. A prompt copy still searches only ten minutes.
 
+## A stand-in's log
+
+Healing undid this at first. After ten minutes a lost machine's log is lent to a stand-in, whose watermark made `held_from` leap to the present just when it was first needed.
+With one of four machines cut off for 740 s, 1,386 of 52,795 messages got a second verdict. So `held_from` also stands still while any lost machine took feeders, and for a minute after its return. Each tick carries that time, so a takeover keeps it.
+
 ## The limit is half an hour
 
 A lost machine's log is held until it returns or is removed, which may take days. So the aging time is never over 20 minutes behind. A copy that is older still gets a late verdict, as the interface allows, and never a `seq`.
@@ -37,4 +42,4 @@ An hour would have taken that checkpoint to about 200 MB, in a cluster that is a
 
 A change of engine in a cut keeps only ten minutes. And a doubtful message, or an address that only one receiver hears, is kept for at most 24 pages, which is about 25 minutes of a flight.
 
-Tests: tests/core/engine/test_long_cuts.py.
+Tests: tests/core/engine/test_long_cuts.py, and the stand-in's in tests/live/scoring/test_failover.py.

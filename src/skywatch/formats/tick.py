@@ -85,6 +85,7 @@ class Progress(msgspec.Struct, frozen=True):
     terms: Terms | None = None  # those versions saved none
     report: Report | None = None
     held_from: float = math.inf  # a log may hold input from then on, that no tick has taken
+    lent_until: float = 0.0  # till then a stand-in may write a log, whose owner holds older input
 
     @property
     def review(self) -> Review:

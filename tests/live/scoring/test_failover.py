@@ -11,8 +11,9 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from skywatch.cluster.config import Config, Role
+from skywatch.cluster.config import Config, Lost, Role
 from skywatch.cluster.logs import CALIBRATION, CELLS, Shard
 from skywatch.cluster.planning.changes import with_shards
 from skywatch.cluster.registry import Change
@@ -231,6 +232,32 @@ def test_every_tick_is_partial_until_a_backlog_is_judged_even_across_a_takeover(
     held = [tick for tick in ticks if caught_up <= tick.now <= caught_up + LONGEST_HOLD_S]
     assert max(after.issued - before.issued for before, after in pairwise(held)) > 0.9
     assert all(tick.partial for tick in held) and not ticks[-1].partial
+
+
+def test_a_log_that_a_stand_in_writes_is_held_until_its_owner_is_back(monkeypatch):
+    """Or the engine would forget the messages whose copies that machine still holds."""
+    monkeypatch.setattr(state_module, "RETURN_S", 8.0)
+
+    async def scenario(world):
+        cluster = Cluster(world, 1)
+        layout, owner = cluster.layout, cluster.layout.group(Role.INGEST, 1)[0]
+        lost = {owner.machine: Lost(layout.machine(owner.machine), [owner])}
+        await asyncio.sleep(10)
+        cluster.slow_until_s[1] = 18
+        await asyncio.sleep(6)
+        cluster.registry.apply(Change(layout=replace(layout, lost=lost, version=2)))
+        await asyncio.sleep(14)
+        cluster.registry.apply(Change(layout=replace(layout, version=3)))
+        await asyncio.sleep(1)
+        cluster.nodes[cluster.active("scorer-0")].kill()
+        await asyncio.sleep(12)
+        return [tick.progress for tick in cluster.ticks()]
+
+    ticks = simulate(scenario, 2)
+    held = [tick for tick in ticks if START + 12 < tick.now < START + 37]
+    assert held[-1].now > START + 36 and not held[-1].partial
+    assert all(tick.held_from < START + 10.5 for tick in held)
+    assert ticks[-1].held_from > ticks[-1].now - 1
 
 
 @pytest.mark.parametrize("slow_s", [0.5, 5])

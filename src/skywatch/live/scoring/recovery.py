@@ -135,6 +135,7 @@ def _furthest(ends: list[Progress]) -> Progress:
         max(end.calibration for end in ends),
         Bookmark(0, 0),
         held_from=min(end.held_from for end in ends),
+        lent_until=max(end.lent_until for end in ends),
         partial_until=max(end.partial_until for end in ends),
         overdue_until=max(end.overdue_until for end in ends),
     )

@@ -195,6 +195,7 @@ class Scorer:
             while True:
                 if node.newest_layout is not layout:
                     _follow_layout(inputs, layout := node.newest_layout)
+                    state.has_lent_log = any(map(layout.takes_feeders, layout.lost))
                 due = await inputs.step(node.now)
                 judging = due.now
                 await routing.prepare(state.number, state.progress)

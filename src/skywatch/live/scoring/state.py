@@ -33,6 +33,8 @@ from skywatch.storage.log import Store, Writer
 
 DOUBT_S: Final = LONGEST_HOLD_S + 0.6
 """After a log last lagged. The next tick takes the end of its backlog, which may then wait."""
+RETURN_S: Final = 60.0
+"""After a lost machine is taken back. By then its log is its own, and lags or shows its backlog."""
 VERIFIED_TICKS: Final = 25
 
 _BROKEN_TICKS = Counter("skywatch_broken_ticks", "Ticks that broke an invariant of the engine")
@@ -52,6 +54,7 @@ class ShardState:
         self._announced = start.progress  # ahead of `progress` while ticks are skipped
         self.bookmark = saved  # the newest checkpoint that leads to this state
         self.dirty = False  # the engine has taken in something that the log may not hold
+        self.has_lent_log = False  # a lost machine may hold input, though its log goes on
         self.judged_s = 0.0  # the uptime at which the last new tick was ready to commit
         self.rerun_s = 0.0  # how long the engine took over the last tick that was run again
         self.verified = deque[SavedTick](maxlen=VERIFIED_TICKS)
@@ -107,6 +110,8 @@ class ShardState:
     def _progress_after(self, due: TickInput, clock: float, report: Report | None) -> Progress:
         last, judged_by = self._announced, due.now + DOUBT_S
         held_from = min([due.now, *(read.through for read in due.consumed.values())])
+        lent_until = due.now + RETURN_S if self.has_lent_log else last.lent_until
+        is_held = due.lagging or due.now < lent_until
         return Progress(
             due.now,
             max(clock, due.now, self.progress.issued),
@@ -117,7 +122,8 @@ class ShardState:
             overdue_until=judged_by if due.lagging > 1 else last.overdue_until,
             engine=ENGINE_VERSION,
             report=report,
-            held_from=min(held_from, last.held_from) if due.lagging else held_from,
+            held_from=min(held_from, last.held_from) if is_held else held_from,
+            lent_until=lent_until,
         )
 
     async def decide(
