@@ -17,6 +17,7 @@ from skywatch.base.errors import FormatError
 
 _T = TypeVar("_T")
 _Described = str | list[Any]
+_NOTHING = memoryview(b"")
 
 
 def pack(form: str, value: object) -> bytes:
@@ -45,8 +46,10 @@ def digest(value: object) -> bytes:
 
 
 @functools.cache
-def _describe(dtype: np.dtype[Any]) -> bytes:
-    return msgspec.msgpack.encode([dtype_to_descr(dtype), dtype.isalignedstruct])
+def _describe(dtype: np.dtype[Any]) -> tuple[bytes, NDArray[np.uint8] | None]:
+    """Also its `bytes_in_fields`, if it has padding."""
+    description = msgspec.msgpack.encode([dtype_to_descr(dtype), dtype.isalignedstruct])
+    return description, None if (in_fields := bytes_in_fields(dtype)).all() else in_fields
 
 
 @functools.lru_cache(maxsize=256)
@@ -74,10 +77,13 @@ def _aligned(dtype: np.dtype[Any]) -> np.dtype[Any]:
 def _encode_array(value: object) -> tuple[bytes, tuple[int, ...], memoryview]:
     if not isinstance(value, np.ndarray):
         raise NotImplementedError(f"cannot pack {type(value)}")
+    description, in_fields = _describe(value.dtype)
+    if not value.size:
+        return description, value.shape, _NOTHING
     rows = np.ascontiguousarray(value).reshape(-1, 1).view(np.uint8)
-    if not (in_fields := bytes_in_fields(value.dtype)).all():
+    if in_fields is not None:
         rows = rows & in_fields
-    return _describe(value.dtype), value.shape, rows.reshape(-1).data
+    return description, value.shape, rows.reshape(-1).data
 
 
 def _digest_array(value: object) -> object:

@@ -189,9 +189,9 @@ class Engine:
         )  # fmt: skip
 
     def _use(self, model: Model) -> None:
-        if self._model is None or model.sites is not self._model.sites:
-            self._first_rows = first_rows(model.sites.ids)
         if model is not self._model:
+            if self._model is None or model.sites.ids != self._model.sites.ids:
+                self._first_rows = first_rows(model.sites.ids)
             self._feeds = feeds_of(model, self._first_rows, self._feeds)
             self._crowd = crowd_of(model)
             self._shares, self._delays = self._feeds["share"].copy(), delays_of(self._feeds)

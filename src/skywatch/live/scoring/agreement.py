@@ -9,6 +9,8 @@ from skywatch.core.engine.snapshot import Keep
 from skywatch.live.delivery.cutting import receptions_of
 from skywatch.migrations.outcomes import in_edition_2
 
+_NO_ROWS = np.zeros(0, np.int64)
+
 
 def everyone(addresses: Array) -> Array:
     return np.ones(len(addresses), bool)
@@ -31,5 +33,7 @@ def _contents(outcome: Outcome, keep: Keep) -> bytes:
 
 
 def _rows(addresses: Array, keep: Keep) -> Array:
+    if not len(addresses):
+        return _NO_ROWS
     rows = np.flatnonzero(keep(addresses))
     return rows[np.argsort(addresses[rows], kind="stable")]
