@@ -129,9 +129,9 @@ def test_a_reader_that_knows_the_newest_tick_is_answered_as_the_next_is_committe
 
 
 def test_readers_of_nearly_a_whole_tick_share_an_answer_and_show_only_their_rows(monkeypatch):
-    squeezed, compress = [], answers.zstandard.compress
+    squeezed, compress = [], answers.compress
     monkeypatch.setattr(
-        answers.zstandard, "compress", lambda *given: squeezed.append(given) or compress(*given)
+        answers, "compress", lambda *given: squeezed.append(given) or compress(*given)
     )
 
     async def scenario(world):
