@@ -1,5 +1,7 @@
 # What a gateway costs, and why operators have no home
 
+[Later work](gateways-under-strain.md) profiled the cut and the repair.
+
 **Problem.** Gateways took 7.1 of `world`'s 45 cores, and 9.3 of 51 in a later run on slower hosts. The aim was a third. **It is missed: they now take 5.1 of 32.**
 Those are single runs on 24 machines, and the last also has ticks of 0.4 s in place of 0.6.
 
