@@ -213,3 +213,7 @@ Cores are 2.4 times their floor, a typical verdict 4.4 times its limit, and the 
 - **The learner never rests.** It held 1 to 2 cores, and 12 GiB after the repair.
 - **One thread sifts a backlog, and one catches streams up.** That is the repair's tail.
 - **JetStream's copy has no limit on its rate,** and sets the busiest link.
+
+## The third table
+
+The questions that only the whole can answer: are messages still judged twice after a cut of ten minutes, why did the share of attacks alerted in 5 s fall, and what do the busiest nodes do in the cut and its repair?
