@@ -1,7 +1,7 @@
 import numpy as np
 
 from skywatch.testbed.bench.plan import LATE, frame_keys, message_keys
-from skywatch.testbed.bench.waits import onset_waits, verdict_waits
+from skywatch.testbed.bench.waits import attack_waits, verdict_waits
 
 
 def columns(names, *rows):
@@ -56,8 +56,13 @@ def test_an_alert_is_timed_from_the_first_false_message_that_was_heard():
         "aircraft state arrived",
         *(("000007", "opened", 12.5), ("000007", "opened", 18.0), ("000008", "opened", 21.0)),
     )
-    onsets, waits_s = onset_waits(sent, copies, alerts)
-    assert (onsets.tolist(), waits_s.tolist()) == ([10.0, 10.0], [2.5, np.inf])
+    verdicts = columns(
+        "aircraft verdict arrived", (7, "clean", 10.5), (7, "suspect", 11.5), (7, "suspect", 21.0)
+    )
+    attacks = attack_waits(sent, copies, verdicts, alerts)
+    assert (attacks.onset.tolist(), attacks.wait_s.tolist()) == ([10.0, 10.0], [2.5, np.inf])
+    assert (attacks.aircraft.tolist(), attacks.hearers.tolist()) == ([7, 8], [1.5, 3.0])
+    assert attacks.suspect_s.tolist() == [1.5, np.inf]
 
 
 def test_a_frame_has_the_key_of_its_message():

@@ -91,7 +91,9 @@ class _Notes:
             self._verdicts += [
                 (operator, now, verdict)
                 for verdict in _DECODE(event.raw)
-                if verdict.incident or int(verdict.aircraft, 16) % self._one_in == 0
+                if verdict.incident
+                or verdict.verdict == "suspect"
+                or int(verdict.aircraft, 16) % self._one_in == 0
             ]
         elif event.kind == "status" and operator % 8 == 0:
             self.statuses.append(event.data | {"arrived": now})

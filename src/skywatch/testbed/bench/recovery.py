@@ -8,15 +8,13 @@ from skywatch.base.jit import Array
 from skywatch.testbed.bench.faults import Harm
 from skywatch.testbed.bench.plan import Plan
 from skywatch.testbed.bench.spreads import DEADLINE_S, Figures, alerting, share, spread, within
-from skywatch.testbed.bench.waits import Columns, Waits
+from skywatch.testbed.bench.waits import Attacks, Columns, Waits
 
 _SOON_S: Final = 5.0, 20.0
 """After the repair. Spoofs that begin between these times should be alerted as usual."""
 
 
-def recovery(
-    plan: Plan, waits: Waits, owed: Array, onsets: Array, alerted_s: Array, statuses: Columns
-) -> Figures:
+def recovery(plan: Plan, waits: Waits, owed: Array, attacks: Attacks, statuses: Columns) -> Figures:
     """Times are in seconds after the repair. Any that reaches `watched_s` may be longer."""
     assert plan.fault
     began, repaired = plan.harmed
@@ -35,11 +33,13 @@ def recovery(
         until = statuses["arrived"][shown].max(initial=repaired)
         found[f"{flag}_until_s"] = round(float(until - repaired), 1)
     soon = repaired + _SOON_S[0], repaired + _SOON_S[1]
-    for name, span in {"meanwhile": (began, repaired), "5_to_20_s_after": soon}.items():
+    first = began, began + DEADLINE_S  # the spoofs that come with a cut all begin then
+    spans = {"first_5_s": first, "meanwhile": (began, repaired), "5_to_20_s_after": soon}
+    for name, span in spans.items():
         found[name] = {
             "verdict_wait_s": spread(waits_s[within(times, *span)]),
             "clean_share": share(clean[within(times, *span)]),
-            "onset_to_alert_s": alerting(alerted_s[within(onsets, *span)]),
+            "onset_to_alert_s": alerting(attacks.wait_s[within(attacks.onset, *span)]),
         }
     if plan.fault.harm is Harm.RECONNECT:
         found["streams_current_after_s"] = spread(plan.read("resumes")["current"] - repaired)

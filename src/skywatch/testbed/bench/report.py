@@ -20,7 +20,7 @@ from skywatch.testbed.bench.plan import LATE, Plan
 from skywatch.testbed.bench.recovery import recovery
 from skywatch.testbed.bench.spreads import DEADLINE_S, Figures, alerting, share, spread, within
 from skywatch.testbed.bench.timing import where_the_time_went
-from skywatch.testbed.bench.waits import FEED_DELAY_S, Columns, Waits, onset_waits, verdict_waits
+from skywatch.testbed.bench.waits import FEED_DELAY_S, Columns, Waits, attack_waits, verdict_waits
 
 AFTER_FAILURE_S: Final = 20.0
 GROSS_M: Final = 100_000.0
@@ -40,20 +40,22 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
     sent, verdicts, alerts = map(plan.read, ("sent", "verdicts", "alerts"))
     copies = plan.read("copies")
     waits = verdict_waits(sent, copies, verdicts)
-    onsets, onset_waits_s = onset_waits(sent, copies, alerts)
+    attacks = attack_waits(sent, copies, verdicts, alerts)
+    plan.write("attacks", 0, pa.table(attacks._asdict()))
     measured = waits.time >= plan.measured_from
     stranded = _stranded(plan, waits, failure)
     owed = measured & ~waits.slow_feed & ~stranded
     usage, statuses = plan.read("usage"), plan.read("statuses")
     told = within(statuses["arrived"], plan.measured_from, plan.end)
     periods = _periods(plan, waits.time[owed], waits.wait_s[owed], usage, statuses)
-    _keep_doubts(plan, waits, owed & (waits.wait_s > DEADLINE_S) | waits.twice)
+    wrong = waits.twice | np.isinf(waits.wait_s)
+    _keep_doubts(plan, waits, owed & (waits.wait_s > DEADLINE_S) | wrong)
     honest_hours = (waits.sent["episode"] < 0).sum() * plan.one_in / _MESSAGES_AN_HOUR
     detection = _detection(sent, waits, measured, alerts)
     detection |= false_incidents(sent, alerts, float(honest_hours))
     last_verdict = float(verdicts["arrived"].max(initial=plan.end))
     result = {
-        "onset_to_alert_s": alerting(onset_waits_s),
+        "onset_to_alert_s": alerting(attacks.wait_s),
         "load": (load := _load(plan)),
         "verdict_wait_s": spread(waits.wait_s[owed]),
         "worst_10_s_p99": max(period.get("p99", 0.0) for period in periods),
@@ -84,13 +86,13 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
         result["gbit_s_between_datacenters"] = between_datacenters(plan)
         result["gbit_s_by_role"] = crossings_by_role(plan)
     if plan.fault:
-        result["fault"] = recovery(plan, waits, owed, onsets, onset_waits_s, statuses)
+        result["fault"] = recovery(plan, waits, owed, attacks, statuses)
     if failure:
         began = plan.start + failure.after_s
         after = owed & within(waits.time, began, began + AFTER_FAILURE_S)
         result["after_failure_verdict_wait_s"] = spread(waits.wait_s[after])
-        after = within(onsets, began, began + AFTER_FAILURE_S)
-        result["after_failure_onset_to_alert_s"] = alerting(onset_waits_s[after])
+        after = within(attacks.onset, began, began + AFTER_FAILURE_S)
+        result["after_failure_onset_to_alert_s"] = alerting(attacks.wait_s[after])
     return result
 
 

@@ -29,6 +29,17 @@ class Waits(NamedTuple):
     sent: Columns
 
 
+class Attacks(NamedTuple):
+    """A row for each attack that two receivers heard."""
+
+    aircraft: Array
+    onset: Array  # of the first message heard that is 0.75 km out
+    error_m: Array  # of that message
+    hearers: Array  # of its median message
+    suspect_s: Array  # from the onset until an operator had a suspect verdict
+    wait_s: Array  # until one had an alert; infinite if none did while it lasted
+
+
 def unique_rows(keys: Array) -> Array:
     """The rows whose key no other has, in order of key. A repeated frame cannot be timed."""
     _, firsts, counts = np.unique(keys, return_index=True, return_counts=True)
@@ -72,27 +83,27 @@ def verdict_waits(sent: Columns, copies: Columns, verdicts: Columns) -> Waits:
     return Waits._make([*(column[heard] for column in columns), _take(sent, heard)])
 
 
-def onset_waits(sent: Columns, copies: Columns, alerts: Columns) -> tuple[Array, Array]:
-    """For each attack that two receivers heard: when it began, and the wait for its first alert.
-
-    It begins with the first message heard that is 0.75 km out. The wait is infinite if no
-    operator was alerted while it lasted.
-    """
+def attack_waits(sent: Columns, copies: Columns, verdicts: Columns, alerts: Columns) -> Attacks:
     sent = _take(sent, np.flatnonzero((sent["episode"] >= 0) & (sent["error_m"] >= 1000 * OUT_KM)))
     keys, groups = np.unique(copies["key"], return_inverse=True)
     rows, places = look_up(keys, sent["key"])
     counts = np.bincount(groups, copies["count"])[places]
     sent = _take(sent, rows)
+    suspects = _take(verdicts, np.flatnonzero(verdicts["verdict"] == "suspect"))
     opened = _take(alerts, np.flatnonzero(alerts["state"] == "opened"))
     alerted = np.array([int(aircraft, 16) for aircraft in opened["aircraft"]])
-    onsets, waits_s = [], []
+    found = []
     for episode in np.unique(sent["episode"][counts >= 2]):
         own = np.flatnonzero(sent["episode"] == episode)
-        times = sent["time"][own]
-        told = opened["arrived"][alerted == sent["aircraft"][own[0]]].min(initial=np.inf)
-        onsets.append(times.min())
-        waits_s.append(max(told - times.min(), 0.0) if told <= times.max() else np.inf)
-    return np.array(onsets), np.array(waits_s)
+        first = own[sent["time"][own].argmin()]
+        aircraft, onset = sent["aircraft"][first], sent["time"][first]
+        suspected = suspects["arrived"][suspects["aircraft"] == aircraft].min(initial=np.inf)
+        told = opened["arrived"][alerted == aircraft].min(initial=np.inf)
+        wait_s = max(told - onset, 0.0) if told <= sent["time"][own].max() else np.inf
+        facts = sent["error_m"][first], np.median(counts[own])
+        found.append((aircraft, onset, *facts, suspected - onset, wait_s))
+    columns = zip(*found, strict=True) if found else [()] * len(Attacks._fields)
+    return Attacks._make(map(np.array, columns))
 
 
 def _take(columns: Columns, rows: Array) -> Columns:
