@@ -214,6 +214,38 @@ Cores are 2.4 times their floor, a typical verdict 4.4 times its limit, and the 
 - **One thread sifts a backlog, and one catches streams up.** That is the repair's tail.
 - **JetStream's copy has no limit on its rate,** and sets the busiest link.
 
+## On starved hosts, at dfd310e3
+
+We ran 070f97ff's command and seed again, to ask whether messages are still judged twice, why fewer attacks were alerted in 5 s, and what the busiest nodes do.
+The hosts were quiet when probed, and not under load: in the cut, six of the 24 machines lost 28 to 43% of their time, and one of those stored. The feeders on the worst fell 300 s behind.
+Profiling added load for 15 s, five times. **The run failed, and showed four faults that quiet hosts had hidden.**
+
+| | |
+| --- | --- |
+| cores; most GiB | 46; 125 |
+| verdict p50; p99; the worst 10 s | 1.6; 14.6; 27.5 s |
+| judged twice | 73,487 of 477,000, all 603 to 1,453 s late |
+| with no verdict 325 s after the load ended | 213, heard only through the nodes below. Of the 147 that were fed on time, we found 146 still held or judged since, and did not trace the last. |
+| attacks alerted in 5 s; in 30 s | 60%; 94% |
+
+- **Backlogs that did not drain.** Two survivors fell behind early in the cut, and never recovered. The cut-off nodes that shared their receivers then held the first-read copies, which must be recorded.
+  With the load stopped, each of the four drained only 0.1 to 0.4 million receptions a second, and 490 million were left 17 minutes after the repair. Their threads went to rebuilding the table of receipts, and to walks over up to 20,000 parcels.
+- **The dispatcher filled its core** in the repair, and its duty went back and forth. Each belated run was compared with all of its aircraft's stretches. be43f4a7 indexes them.
+- **The gateways' extra cores in a cut were handshakes:** 48 to 75% of each cut-off gateway, as its clients dialled again every 0.2 s. Since a24eb797 they rest longer. On the survivors, indexing alerts took 7 to 25%.
+- **The learner's work was one second look,** of 857 aircraft over 170 s. It took 490 s, and found nothing.
+
+### The share alerted in 5 s depends on one instant
+
+Of the cut's 3,812 attacks, 1,000 are the jumps that begin with it. Here all were suspect within 1.7 s of sending, and 89% of the first suspect verdicts arrived in 5 s.
+But 785 of their alerts came together, 2.7 s after the network was cut, which was itself 3 s late. So 10% were alerted in 5 s, and all in 30.
+
+That quarter stands on the line. At 8881da6d the attacks outside the cut did well (94.7%), the share in 30 s was no worse, and the cut's first 10 s had a p99 of 4.7 s against 2.6.
+About 300 late jumps would explain its 88%. That is an inference, since that run kept no row for each attack. The report now does, and times the first 5 s apart.
+
+The fall in clean verdicts was mostly the seed: 60004 gave 97.5% in this cut and 97.9% before, and 60005 gave 96.3%.
+
+The 95% also has no slack. Only 91 to 96% of ordinary attacks, by 100 s, had a suspect verdict on a message sent in their first 2 s, however late it came. With two hearers 62% did, and with ten or more 96%.
+
 ## The third table
 
-The questions that only the whole can answer: are messages still judged twice after a cut of ten minutes, why did the share of attacks alerted in 5 s fall, and what do the busiest nodes do in the cut and its repair?
+The question: with those faults mended, does the whole meet its target on a fresh seed?
