@@ -33,7 +33,6 @@ _BACKED_S = 60.0
 _TOLD_APART_M, _TOLD_APART_GAPS = 3000.0, 10.0
 _SURE_M, _FAIRLY_SURE_M = 450.0, 900.0
 _LAGS_M = 30.0  # a mean of the last 3 s understates an error that grows, by this at 10 m/s
-_PARTED_S = 2.0  # the pair that sees it best may not have heard this message
 _KNOWN_SITES = 3  # that can contradict a claim by themselves
 _FORGERS = 3
 
@@ -119,7 +118,7 @@ def weigh(
     if _awaits_confirming(track) and growth.is_beyond_three(track.growth, track.misfit.since):
         misfit.note_unfeigned(track.misfit)
     dragged = Reason.NONE.value
-    if time - track.growth.parted <= _PARTED_S and not shared:
+    if track.growing and not shared:
         dragged = decisions.on_drift(_drift_of(track, near, time), grounds)
     together = _assess(track, disc, near, time)
     gap = Gap(0.0, False, 0.0)
