@@ -5,6 +5,7 @@ power seldom depends on bearing, and over many aircraft it cancels. Each receive
 much of its district's pattern as its own levels bear out.
 """
 
+from itertools import product
 from typing import Final
 
 import numpy as np
@@ -97,13 +98,15 @@ def _total(by_sector: Array) -> Array:
 
 def _by_district(sums: Array, places: Array) -> Array:
     """For each receiver, the total of those in its square and the eight around."""
-    rows = ((places["lat"] + 90) // _SQUARE_DEG).astype(int) + 1
-    columns = ((places["lon"] % 360) // _SQUARE_DEG).astype(int) % (360 // _SQUARE_DEG)
-    grid = np.zeros((180 // _SQUARE_DEG + 3, 360 // _SQUARE_DEG, len(sums), SECTORS))
-    np.add.at(grid, (rows, columns), sums.swapaxes(0, 1))
-    around = [
-        grid[rows + north, (columns + east) % grid.shape[1]]
-        for north in (-1, 0, 1)
-        for east in (-1, 0, 1)
-    ]
-    return np.asarray(np.sum(around, axis=0).swapaxes(0, 1))
+    width = 360 // _SQUARE_DEG
+    rows = ((places["lat"] + 90) // _SQUARE_DEG).astype(int)
+    columns = ((places["lon"] % 360) // _SQUARE_DEG).astype(int) % width
+    squares, own = np.unique(rows * width + columns, return_inverse=True)
+    totals = np.zeros((len(squares), len(sums), SECTORS))
+    np.add.at(totals, own, sums.swapaxes(0, 1))
+    around, (rows, columns) = np.zeros_like(totals), np.divmod(squares, width)
+    for north, east in product((-1, 0, 1), repeat=2):
+        beside = (rows + north) * width + (columns + east) % width
+        present = np.isin(beside, squares)
+        around[present] += totals[squares.searchsorted(beside[present])]
+    return np.asarray(around[own].swapaxes(0, 1))

@@ -24,19 +24,33 @@ _BY_ROLE: Final = np.array(  # chances of those three, below, on and above the s
 _SKYLINES: Final = np.array([4, 20, 20, 15, 12, 9, 7, 5, 3, 2, 1, 1, 1], np.float32) / 100
 _ROLE: Final = np.sign(np.arange(BANDS) - np.arange(BANDS + 1)[:, None]) + 1  # by skyline and band
 _HAS_ROLE: Final = np.stack([role == _ROLE for role in range(3)], axis=1).astype(np.float32)
+_BLOCK: Final = 128  # receivers, whose cells' states stay in the cache
 
 
 def chance_of_sight(heard: Array, missed: Array) -> Array:
     """All three arrays are by receiver, sector and band."""
+    blocks = [slice(first, first + _BLOCK) for first in range(0, len(heard), _BLOCK)]
+    fit = np.empty((BANDS + 1, *heard.shape[1::-1]), np.float32)
+    known, chance = np.empty(fit.shape[1:], np.float32), np.empty(heard.shape, np.float32)
+    for rows in blocks:
+        passes, _, by_role = _weigh(heard[rows], missed[rows])
+        log_fit = np.tensordot(_HAS_ROLE, np.log(by_role), 2)
+        fit[..., rows] = np.exp(log_fit - log_fit.max(axis=0))
+        known[:, rows] = np.minimum(passes.sum(axis=(0, 1)) / 3, 1)
+    skylines = _skylines(fit, known)
+    for rows in blocks:
+        _, states, by_role = _weigh(heard[rows], missed[rows])
+        roles = np.tensordot(_HAS_ROLE, skylines[..., rows], (0, 0))
+        chance[rows] = (roles * np.tensordot(_BY_ROLE * _CHANCE, states, 1) / by_role).sum(0).T
+    return chance
+
+
+def _weigh(heard: Array, missed: Array) -> tuple[Array, Array, Array]:
+    """Each cell's passes, and their chance in each of its states and each of its roles."""
     # NumPy is several times faster with the short axis first.
     passes = np.array([heard.T, missed.T])
     states = np.exp(np.tensordot(np.log([_CHANCE, _MISS]).T, passes, 1))
-    by_role = np.tensordot(_BY_ROLE, states, 1)
-    log_fit = np.tensordot(_HAS_ROLE, np.log(by_role), 2)
-    known = np.minimum(passes.sum(axis=(0, 1)) / 3, 1)
-    skylines = _skylines(np.exp(log_fit - log_fit.max(axis=0)), known)
-    roles = np.tensordot(_HAS_ROLE, skylines, (0, 0))
-    return np.asarray((roles * np.tensordot(_BY_ROLE * _CHANCE, states, 1) / by_role).sum(0).T)
+    return passes, states, np.tensordot(_BY_ROLE, states, 1)
 
 
 def _skylines(fit: Array, known: Array) -> Array:
