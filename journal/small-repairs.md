@@ -123,4 +123,4 @@ That is **one core for `world`**, where three replicas and no relaying would tak
 **Reception logs are trimmed only behind the slowest shard's checkpoint.** In one repair shards fell 100 s and more behind, and disks of 22 GB filled. A shard's log keeps an hour, which is 23 GB on each disk.
 A machine that stores for `world` needs 100 GB for the logs alone.
 
-A storing machine that lost 50 to 70% of its time to its host was not called slow, and kept its lanes. That is not traced.
+A storing machine that lost 50 to 70% of its time to its host was not called slow, and kept its lanes. Keepers [now count that time](costs-of-every-process.md#a-host-that-takes-the-cores).

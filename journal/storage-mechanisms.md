@@ -74,18 +74,19 @@ Without them, one lost packet can make BBR [slow a connection to a crawl](bursts
 
 ## Slow machines
 
-Twice a second each keeper measures three delays, and tells the other keepers.
+Twice a second each keeper measures four delays, and tells the other keepers.
 
 | delay | limit | measured as |
 | --- | --- | --- |
 | processor | 12 ms | how late its timers fire on average, less its own work |
 | network | 250 ms | the median round trip of its probes to the best-connected peer, in another data centre if there are three, less the quickest of the last ten minutes |
 | disk | 150 ms | the time to sync one block, tried only while the server is writing or some machine is slow |
+| host | 40% | the share of a virtual machine's cores that Linux counts as stolen |
 
 A machine is slow when, in four looks of five, a delay is over its limit and four times that of the
 typical other machine. Its duties and its lanes' leaders then move, other machines stop reading from
 it, and `status` names the cause. It is well again after 15 s with at most one such look. A narrow
-link seems well once its load has left, so it waits 30 s, and twice as long after each relapse, up to 2 minutes. Only one
+link or a busy host seems well once its load has left, so it waits 30 s, and twice as long after each relapse, up to 2 minutes. Only one
 machine in eight, or one, can count as slow at once: more is an overload, which moving work makes worse.
 The machines of one data centre can be slow together, since they share its links.
 
