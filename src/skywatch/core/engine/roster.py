@@ -17,6 +17,7 @@ from skywatch.core.engine.sequencing.history.pages import FEWEST_ENTRIES, PAGE
 from skywatch.core.engine.sequencing.identity import memos
 from skywatch.core.engine.sequencing.records import GONE, MESSAGE, NONE, ROUTE
 from skywatch.core.engine.sequencing.tags import MOST_AT_ONCE
+from skywatch.core.intake.keyed import home_of
 
 
 class _Entry(Row):
@@ -51,7 +52,7 @@ class Roster:
             spare_memos=spare_memos,
             aging=np.zeros(1),
         )
-        self._index = np.full(1, NONE, _ENTRY)  # open addressing
+        self._index = np.full(1, NONE, _ENTRY)  # open addressing, and not by the shards' hash
         self._present = 0
         self.departed = Departed()
         self.reserve(1, 1)  # prefetching names row 0 where a list is empty
@@ -204,25 +205,21 @@ def _clear(sky: Sky, slots: Array, seqs: Array) -> None:
 
 
 @inner
-def _home(index: Rows[_Entry], address: int) -> int:
-    return address * 0x9E3779B1 >> 16 & len(index) - 1
-
-
-@inner
-def _entry_for(index: Rows[_Entry], address: int) -> _Entry:
+def _entry_for(index: Array, address: int) -> _Entry:
     """The entry that holds an address, or else the empty one that would."""
-    place = _home(index, address)
+    place = home_of(index, address)
     while index[place].address != address and index[place].address != NONE:
         place = place + 1 & len(index) - 1
-    return index[place]
+    entry: _Entry = index[place]
+    return entry
 
 
 @kernel
-def _look_up(index: Rows[_Entry], heads: Array, slots: Array, again: bool) -> int:
+def _look_up(index: Array, heads: Array, slots: Array, again: bool) -> int:
     """Returns how many have no slot. A second look is only at those."""
     unknown = 0
     for row in range(len(heads)):
-        prefetch(index[_home(index, heads[min(row + 16, len(heads) - 1)] & 0xFFFFFF)], 0, 1)
+        prefetch(index[home_of(index, heads[min(row + 16, len(heads) - 1)] & 0xFFFFFF)], 0, 1)
         if not again or slots[row] == NONE:
             slots[row] = _entry_for(index, heads[row] & 0xFFFFFF).slot
             unknown += slots[row] == NONE
@@ -230,7 +227,7 @@ def _look_up(index: Rows[_Entry], heads: Array, slots: Array, again: bool) -> in
 
 
 @kernel
-def _enter(index: Rows[_Entry], addresses: Array, slots: Array) -> None:
+def _enter(index: Array, addresses: Array, slots: Array) -> None:
     for slot in slots:
         entry = _entry_for(index, int(addresses[slot]))
         entry.address, entry.slot = addresses[slot], slot
