@@ -13,8 +13,9 @@ It uses no log, no disk and no clock: `recorder.py` does what it decides, and re
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from operator import attrgetter
 from typing import Final, NamedTuple, Self
 
 import numpy as np
@@ -64,6 +65,7 @@ _HALF_TICK_S = 0.1
 _UNTOLD_S = 30.0  # before a waiting parcel. Few receivers are in none of those between.
 _LONGEST_RUN = 3  # in parcels
 _EXCESS_SAVES = 0.95
+_COUNT, _TIME = attrgetter("count"), attrgetter("time")
 _PARCELS_PER_S = 1_000_000  # far more than any node numbers
 
 
@@ -133,6 +135,7 @@ class Parcels:
         self.disk_room = PARTING_BYTES  # as last seen while any parcel was held
         self.every_s = every_s
         self._sifting_from = math.inf  # the first parcel that the next sifting should shrink
+        self._sifted_ticks = 0  # for which the next entry has waited for sifting
         self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
         self._last = Header(0.0, 0.0, 0, 0)
         self._more_to_come = False
@@ -141,8 +144,9 @@ class Parcels:
         self._stalled = -KNOCKING_TICKS  # the last tick at which the log was hopelessly behind
         self._refused = -REFUSED_TICKS  # the last tick at which the disk did
         self._unoffered: int | None = None  # while it has yet to see its log: its own first parcel
-        self._on_disk: list[int] = []
+        self._on_disk: set[int] = set()
         self._waiting: dict[int, Parcel] = {}
+        self._unheld: dict[int, Parcel] = {}  # those of them that are only in memory
         self._lost: dict[int, Parcel] = {}
         self._deferred: list[Parcel] = []  # those that have a `lot`
 
@@ -152,7 +156,7 @@ class Parcels:
         With no entry to go by, any of them may be unrecorded. Nor does it know how far the log's
         numbers have got, so it leaps to one that no earlier run can have reached by `now`.
         """
-        self._on_disk, self._next = [*on_disk], max(on_disk, default=-1) + 1
+        self._on_disk, self._next = {*on_disk}, max(on_disk, default=-1) + 1
         if last is None:
             self._next = self._unoffered = max(self._next, int(now * _PARCELS_PER_S))
             return on_disk
@@ -189,6 +193,7 @@ class Parcels:
             for number in named - self._waiting.keys():
                 self.inherit(number, None)
         self._waiting, self.is_held_back = unrecorded(self._waiting), False
+        self._unheld = unrecorded(self._unheld)
         self._follow(last)
 
     def _follow(self, last: Header) -> None:
@@ -208,7 +213,7 @@ class Parcels:
         self.through, self._more_to_come = max(through, self.through), more_to_come
         for lot in lots:
             self._add(empty_batch()._replace(receptions=lot.copies), lot=lot)
-        for part, backlog in _parcels_of(batch):
+        for part, backlog in _parcels_of(batch, OLD_RECEPTIONS * self.shards):
             self._add(part, backlog=backlog)
         self._follow_lots()
         if self.disk_refuses:
@@ -224,6 +229,7 @@ class Parcels:
 
     def _add(self, batch: Batch, *, backlog: bool = False, lot: Lot | None = None) -> None:
         parcel = self._waiting[self._next] = Parcel.of(self.through, batch, backlog=backlog)
+        self._unheld[self._next] = parcel
         parcel.tick, self._next = self._ticks, self._next + 1
         if lot:
             parcel.lot, parcel.hold_at = lot, lot.hold_at
@@ -255,7 +261,7 @@ class Parcels:
     @property
     def oldest(self) -> float:
         """When the first of all that waits was read, as far as is known."""
-        return min((each.time for each in self._waiting.values() if each.time), default=math.inf)
+        return float(min(filter(None, map(_TIME, self._waiting.values())), default=math.inf))
 
     @property
     def has_just_returned(self) -> bool:
@@ -269,7 +275,7 @@ class Parcels:
     @property
     def waiting(self) -> int:
         """How many receptions are unrecorded."""
-        return sum(parcel.count for parcel in list(self._waiting.values()))
+        return sum(map(_COUNT, list(self._waiting.values())))
 
     @property
     def unrecorded(self) -> set[int]:
@@ -283,7 +289,7 @@ class Parcels:
     @property
     def is_safe(self) -> bool:
         """Whether all that waits would outlast this process."""
-        return all(parcel.held for parcel in self._waiting.values())
+        return not self._unheld
 
     @property
     def is_empty(self) -> bool:
@@ -303,10 +309,10 @@ class Parcels:
     @property
     def is_full(self) -> bool:
         """Whether more receptions might be kept neither by the log nor by the disk."""
-        parcels = self._waiting.values()
-        waited = self._ticks - min((each.tick for each in parcels), default=self._ticks)
-        unheld = (each.tick for each in parcels if not each.held)
-        exposed = self._ticks - min(unheld, default=self._ticks)
+        waited, exposed = (
+            self._ticks - next((each.tick for each in parcels.values()), self._ticks)
+            for parcels in (self._waiting, self._unheld)
+        )
         most = max(MOST_WAITING, self.disk_room // HELD_BYTES)
         return (
             (self.disk_refuses and exposed > EXPOSED_TICKS)
@@ -337,26 +343,26 @@ class Parcels:
         now = self.through + _HALF_TICK_S
         return [
             (number, parcel)
-            for number, parcel in self._waiting.items()
-            if not parcel.held and (parcel.backlog or parcel.time < since or parcel.hold_at < now)
+            for number, parcel in self._unheld.items()
+            if parcel.backlog or parcel.time < since or parcel.hold_at < now
         ]
 
     def note_held(self, number: int) -> None:
-        self._on_disk.append(number)
-        if number in self._waiting:
-            self._waiting[number].held = True
+        self._on_disk.add(number)
+        if parcel := self._unheld.pop(number, None):
+            parcel.held = True
 
     def pop_released(self) -> list[int]:
         """Returns the parcels on the disk that the log has taken since the last call."""
-        recorded = [number for number in self._on_disk if number not in self._waiting]
-        self._on_disk = [number for number in self._on_disk if number in self._waiting]
-        return recorded
+        recorded = self._on_disk.difference(self._waiting)
+        self._on_disk -= recorded
+        return sorted(recorded)
 
     def free_memory(self) -> None:
         kept = 0
         for parcel in self._waiting.values():
-            is_on_disk = parcel.held and not parcel.sifted
-            if is_on_disk and parcel.batch and not parcel.is_fresh(self.through):
+            may_go = parcel.batch and parcel.held and not parcel.sifted
+            if may_go and not parcel.is_fresh(self.through):
                 kept += parcel.count
                 if kept > KEPT_IN_MEMORY:
                     parcel.batch = None
@@ -366,9 +372,8 @@ class Parcels:
         through, chosen = self._next_through(), {}
         self.is_held_back = through < self.through
         earned = math.ceil(OLD_RECEPTIONS * self.shards * self.pace)
-        self._room = min(self._room, 0) + (
-            earned if self.ticks_behind <= _PROMPT_TICKS else earned // 4
-        )
+        is_slow = self.ticks_behind - self._sifted_ticks > _PROMPT_TICKS
+        self._room = min(self._room, 0) + (earned // 4 if is_slow else earned)
         for number, parcel in self._waiting.items():
             is_fresh, has_room = parcel.is_fresh(through), self._room > 0
             is_ripe = number < self._sifting_from and parcel.time < self.owed_from
@@ -393,6 +398,7 @@ class Parcels:
         self._last = header
         for number in numbers:
             del self._waiting[number]
+            self._unheld.pop(number, None)
 
     def may_hurry(self, count: int) -> bool:
         """Whether another entry is to follow at once, after so many receptions in this turn."""
@@ -405,8 +411,13 @@ class Parcels:
         return self.ticks_behind
 
     def end_turn(self, ticks: int) -> None:
+        self._sifted_ticks = 0
         self._ticks_held_back = (self._ticks_held_back + 1) * self.is_held_back
         self.ticks_behind = self.ticks_behind - ticks if self.is_entry_due else 0
+
+    def note_sifted(self, ticks_behind: int) -> None:
+        """The log was that far behind as sifting began, and is not to blame for the rest."""
+        self._sifted_ticks = self.ticks_behind - ticks_behind
 
     def to_sift(self, *, is_first: bool) -> dict[int, Parcel]:
         """The next unsifted parcels, and again some of what is left of the others.
@@ -417,11 +428,11 @@ class Parcels:
         self._sifting_from = math.inf
         if self.is_held_back or not self.spares.has_receipts:
             return {}
-        old, chosen = self._old(), dict[int, Parcel]()
-        left = [number for number, parcel in old.items() if parcel.sifted]
-        room = SIFTED_RECEPTIONS * (sum(old[n].count for n in left) < MOST_LEFT)
+        waiting, chosen = self._waiting, dict[int, Parcel]()
+        left = [number for number, parcel in waiting.items() if parcel.sifted]
+        room = SIFTED_RECEPTIONS * (sum(waiting[n].count for n in left) < MOST_LEFT)
         again = SIFTED_RECEPTIONS // 2 * is_first
-        for number, parcel in old.items():
+        for number, parcel in self._old():
             if parcel.time >= self.owed_from:
                 self._sifting_from = min([*chosen, number][-1 - _LONGEST_RUN :])
                 break
@@ -435,28 +446,30 @@ class Parcels:
 
     def sift(self, batches: dict[int, Batch]) -> None:
         """Drops what other nodes have recorded from these, which `to_sift` chose."""
-        old = self._old()
+        old = self._waiting
         before = [batch.receptions for batch in batches.values()]
         after = self.spares.sift_backlog(before)
-        if 4 * sum(map(len, after)) < 3 * sum(map(len, before)) and len(batches) < len(old):
+        has_more = any(number not in batches for number, _ in self._old())
+        if 4 * sum(map(len, after)) < 3 * sum(map(len, before)) and has_more:
             new = [number for number in batches if not old[number].sifted]
             self._sifting_from = min([self._sifting_from, *new])
         for (number, batch), receptions in zip(batches.items(), after, strict=True):
             old[number].keep_only(batch._replace(receptions=receptions))
             old[number].sifted = True
 
-    def _old(self) -> dict[int, Parcel]:
-        return {n: each for n, each in self._waiting.items() if not each.is_fresh(self.through)}
+    def _old(self) -> Iterator[tuple[int, Parcel]]:
+        return (each for each in self._waiting.items() if not each[1].is_fresh(self.through))
 
     def _period_of(self, through: float) -> float:
         return (through + 0.01) // self.every_s
 
     def _next_through(self) -> float:
         """In order, an entry goes no further than keeps all of its parcels fresh."""
+        if not (self.in_order and self._ticks_held_back < IN_ORDER_TICKS):
+            return self.through
         times = [each.time for each in self._waiting.values() if not each.backlog]
         ahead = [time for time in times if time > self._last.through]
-        in_order = self.in_order and self._ticks_held_back < IN_ORDER_TICKS
-        if not in_order or not ahead or ahead[0] < self.through - IN_ORDER_S:
+        if not ahead or ahead[0] < self.through - IN_ORDER_S:
             return self.through
         return max(time for time in (*ahead, self.through) if time - FRESH_S < ahead[0])
 
@@ -475,12 +488,12 @@ class Parcels:
         return batch._replace(uptimes=uptimes.compress(uptimes["since"] < uptimes["through"]))
 
 
-def _parcels_of(batch: Batch) -> list[tuple[Batch, bool]]:
-    """The batch in parts, and whether each is a backlog or a flood. A small one stays."""
+def _parcels_of(batch: Batch, size: int) -> list[tuple[Batch, bool]]:
+    """The batch in parts of up to `size`, and whether each is old or a flood. A small one stays."""
     if _count_flagged(batch.receptions, BACKLOG | EXCESS) < OLD_RECEPTIONS:
         return [(batch, False)] if any(map(len, batch)) else []
     old = batch.receptions["flags"] & (BACKLOG | EXCESS) > 0
-    backlog, size = batch.receptions.compress(old), OLD_RECEPTIONS
+    backlog = batch.receptions.compress(old)
     parts = [backlog[start : start + size].copy() for start in range(0, len(backlog), size)]
     live = batch._replace(receptions=batch.receptions.compress(~old))
     return [*((empty_batch()._replace(receptions=part), True) for part in parts), (live, False)]

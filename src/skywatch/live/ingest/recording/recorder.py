@@ -78,7 +78,9 @@ class Recorder(Parcels):
             else:
                 await self._outlet.quiet(self.through)
             self.end_turn(ticks)
+            ticks = self.ticks_behind
             await self._sift_until_entry_is_due()
+            self.note_sifted(ticks)
 
     async def _sift_until_entry_is_due(self) -> None:
         for turn in range(1 if self.has_just_returned else _SIFTINGS):
@@ -141,14 +143,23 @@ class Recorder(Parcels):
     async def _fetch(
         self, parcels: dict[int, Parcel], through: float | None = None
     ) -> dict[int, Batch | None]:
-        """Returns None for each that is lost. After an error, the old ones wait their turn."""
+        """Returns None for each that is lost. After an error, the old ones wait their turn.
+
+        All are read at one go, since on a busy node each return to the loop may wait for a sweep.
+        """
+        batches = {number: parcel.batch for number, parcel in parcels.items()}
+        if all(batches.values()):
+            return batches
+        fresh = {n for n, each in parcels.items() if through is not None and each.is_fresh(through)}
+        return await asyncio.to_thread(self._read, batches, fresh)
+
+    def _read(self, batches: dict[int, Batch | None], fresh: set[int]) -> dict[int, Batch | None]:
         fetched: dict[int, Batch | None] = {}
         has_failed = False
-        for number, parcel in parcels.items():
-            if not has_failed or (through is not None and parcel.is_fresh(through)):
+        for number, batch in batches.items():
+            if not has_failed or number in fresh:
                 try:
-                    batch = parcel.batch or await asyncio.to_thread(self._holding.read, number)
-                    fetched[number] = batch
+                    fetched[number] = batch or self._holding.read(number)
                 except OSError as error:
                     _log.warning("cannot read held receptions just now", error=str(error))
                     has_failed = True
