@@ -42,7 +42,7 @@ and another operator's incident and private sectors were withheld. A fleet does 
 | A page links to the first gateway, even while that is dead. | Passed on, and in the manual. |
 | That spoofer's page was titled "GNSS jamming", where the console says "Jamming and spoofing". | Passed on. |
 | `sbs` reports a dead gateway with aiohttp's `TransferEncodingError`. | Passed on. |
-| A newcomer's clock was `unheard` after 33 s, beside 59 clock partners. | Passed on, untraced. |
+| A newcomer's clock was `unheard` after 33 s, beside 59 clock partners. | Partners were counted even in messages that it had not timed. That is mended, but we did not stage the newcomer again. |
 | An incident's page gives nautical miles, and then evidence in kilometres. A report's "Struck" and "Area" are often the same circle. | Left. |
 
 ## What the manual lacked

@@ -83,7 +83,7 @@ These are seeds from 160000, first run once the rules were fixed. Each cell is t
 The 60 seeds of real timing had one false incident at d751e578, and have none. Their gain in drags is four spoofs, so it is no surer than the tuning seeds make it. The two jumps were already late at 5beaca6d.
 Worlds differ by more than versions do, so only the cells of one row compare. On seeds 140000 to 140007, which showed the loss, `attack-edges` went from 75.2; 90.4; 7 to 89.1; 95.1; 0.
 
-**`jamming-drag` is still behind.** Three seeds are level, and 160000 has 68.5% in 5 s, for 70.9 at 5beaca6d and 74.8 at d751e578. We have not traced it.
+**`jamming-drag` is still behind.** Three seeds are level, and 160000 has 68.5% in 5 s, for 70.9 at 5beaca6d and 74.8 at d751e578. [It has been traced since](bounds-of-detection.md), as have the two jumps.
 
 ## What stands in the way
 

@@ -162,6 +162,9 @@ Feeds that stall in their first seconds are also undated, which reaches 120 s ba
 
 In benchmarks/second_look.py, on fresh seed 160000, all 153 spoofs are alerted with and without stalls, and no honest aircraft is. So it was before.
 
+That rule ignored whether the crowd's clocks were usable, so twelve without could stand in for four stalled receivers with them. To ask for twelve usable clocks always would bring back the cold start's looks.
+So a crowd without them counts only until the aircraft has had one with them, and not for a span of which two late hearers have them. The start of `growth` now owes 5 aircraft a look, where that seed owed none.
+
 ## What bounds a look
 
 | part | grew with | now |
@@ -184,7 +187,7 @@ That left one, so the benchmark counts 178, where it had counted 179. `spoofed_f
 
 | step | rule |
 | --- | --- |
-| An aircraft is owed a look | Two of its hearers were over 2.5 s late at once, and for over 1.25 s of that it had no verdict that was `suspect`, or `clean` to 2 km, and no message that twelve prompt receivers with counters heard. |
+| An aircraft is owed a look | Two of its hearers were over 2.5 s late at once, and for over 1.25 s of that it had no verdict that was `suspect`, or `clean` to 2 km, and no message that a crowd heard: twelve prompt receivers with counters. They need usable clocks too, if two late hearers have them or an earlier crowd had. |
 | The look begins | 4 s after its last late copy, or 30 s after its first. It waits up to 10 s for other aircraft, so that one look serves a whole stall. |
 | It covers | Up to 150 s, and the 30 s before, from which it learns clocks. It reads the aircraft that are owed it, and 24 others for each of their ten best hearers. |
 | It runs | In the active learner's process, at low priority, and [gives way](right-of-way.md) to late scorers. `score` takes its own. |
@@ -212,7 +215,7 @@ the feeds, for 4 to 130 s at a time. Spoofs last 25 s. Each row has 57 honest fl
 A look misses a spoof that:
 
 - only feeds with no counter show, or fewer than three receivers heard
-- twelve prompt counters heard, if their clocks are not yet trusted and only the stalled ones are. [No look is owed](#why-a-cold-start-owed-so-many) then. A jump is still alerted live, but a drag waits for their clocks. A review staged the missing look, though not a lost alert
+- twelve prompt counters with no usable clocks heard, if the stalled hearers' clocks have lapsed by the time that their copies come. So it is if twelve of those return ahead of their backlogs, to an aircraft that they had not heard before
 - leaps along its own path, as a paused counter would make an honest flight do
 - replays old frames, as a slow feed would
 - follows another in the same look, or comes while an incident is open

@@ -9,4 +9,4 @@ Seed 97007 of `poor-coast` was a smaller case: a gap of 300 m between two clocks
 
 **Fix so far.** A small error must be [likelier than echoes and slips](../odds-against-echoes.md), by thirty to one, and [known echoes count for little](../known-echoes.md).
 
-Tests: tests/core/engine/test_echoes.py, and seed 160017 as an expected failure in test_open_bugs.py.
+Tests: tests/core/engine/test_echoes.py, which has seed 140205, and seed 160017 as an expected failure in test_open_bugs.py.
