@@ -44,6 +44,21 @@ Others stay without such a figure. `rate`, `drift` and `batches` changed nothing
 `lag`, `dating` and the second look's `reordering` cannot be switched off. `misdating` was not tried: these worlds take no second looks, and test_misdated_backlogs.py stages the false incidents that it prevents.
 `leaps` went with the change to order by proof. Detection was counted only as the aircraft alerted above, and not by `detection.py` for each switch.
 
+## Wrong rates
+
+`drift` and `rate` had never been tried on their own ground with the whole engine. Each cell is with it; without. The worlds are seeds from 320001 with their counters scaled: four with no fault, and eight of mixed faults.
+
+| estimator | counters | false `sent`, no fault | with faults | late, with faults |
+| --- | --- | --- | --- | --- |
+| `drift` | all 1.7% slow | 0; 13,753 | 7,025; 22,174 | 6,178; 5,323 |
+| `drift` | a third 15% slow | 0; 5,512 | 0; 446 | 6,285; 8,581 |
+| `drift` | a third 15% fast | 0; 0, but 19 wrong `after_seq` | 0; 3,198 | 5,899; 6,670 |
+| `rate` | a third at 1 MHz | 0; 0 | 0; 0 | 6,080; 6,878 |
+| `rate` | a third at 20 MHz | 8,275; 6,950 | 10,739; 14,851 | 6,484; 9,589 |
+
+We had expected `drift` to be dead weight, since the calibrator now finds a common error. For detection it is: `poisoning.py`'s small world at 11.8, 11.95 and 12.288 MHz had no false incident either way, and the same clean share to a point.
+But it keeps times true, so both stay. The trial also showed [one bug that is cured](bugs/fast-counters-move-zeros.md), which is the last row, and [one that is open](bugs/counters-slow-alike.md).
+
 ## Floors are no longer told
 
 Ingest nodes told each other every feeder's floor, so that a feeder that moved while it was behind kept its lag. The zeros do that too, a second later.

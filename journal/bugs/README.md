@@ -5,6 +5,7 @@ One file for each: how it showed, its cause, and what was tried.
 ## Open
 
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
+- [counters-slow-alike](counters-slow-alike.md): Counters that are all 2% slow pass for a growing queue
 - [dragged-teacher-convicts](dragged-teacher-convicts.md): At a cold start, a dragged aircraft teaches the clocks, which then convict an honest one
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
@@ -203,6 +204,7 @@ For each, a test stages two worlds that give the same bytes.
 - [far-offset-is-chord](far-offset-is-chord.md): A spoof to another continent was said to be 1,200 km less far out than it was
 - [far-offset-not-surveyed](far-offset-not-surveyed.md): An offset that throws every claim far from the receivers went unalerted
 - [fast-clock-thins-archive](fast-clock-thins-archive.md): A start with clocks days ahead thins the archive that much early
+- [fast-counters-move-zeros](fast-counters-move-zeros.md): Counters at 20 MHz made sound counters' times a second early
 - [fast-spoof-never-alerted](fast-spoof-never-alerted.md): A claim that moved at 1,500 m/s was never alerted
 - [feeder-clock-step](feeder-clock-step.md): A step of the feeder's clock turned its spool into a flood
 - [feeder-lookup-hangs](feeder-lookup-hangs.md): One name's lookup could hold `skywatch feed` from every node

@@ -3,8 +3,8 @@
 Two receivers hear one sending within 2 ms, however late each copy comes. No date that the engine
 gave enters here, so a wrong one cannot vouch for itself.
 
-- A pair is coupled by one message that fits their zeros, or by three in a row that agree, of two
-  aircraft.
+- A pair is coupled by three messages in a row that agree, of two aircraft and two moments, or by
+  one that fits two zeros which are not young. Counters at different rates agree for a moment.
 - An aircraft that repeats its bytes changes no zero, since the two may hear different laps.
 - The first of two coupled copies to arrive bounds both zeros. Any other may be of an earlier lap.
 - A counter that goes back, or whose zero keeps disagreeing with the others', is *upset*. That voids
@@ -37,6 +37,7 @@ DRIFT: Final = 300e-6
 _ENOUGH: Final = 3
 _LASTS_S: Final = 60.0  # after a pair's last message
 _AGREED_S: Final = 0.004
+_MOMENT_S: Final = 0.05  # over which rates that differ by a tenth no longer agree
 _REMEMBERED_S: Final = 600.0
 _TAKES_OVER_S: Final = 0.7
 _FADE_S: Final = 0.02
@@ -75,6 +76,7 @@ PAIR: Final = np.dtype(
         ("apart_s", "f8"),  # the zero of `two`, less that of `one`
         ("seen_one", "f8"),  # when their copies of the last message that agreed came
         ("seen_two", "f8"),
+        ("first_s", "f8"),  # the counter of `one` at the first that agreed
         ("one", "i4"),
         ("two", "i4"),
         ("agreed", "i4"),
@@ -324,7 +326,8 @@ def _bears_out(
     if error_s < NEAR_S or (once and error_s >= NEAR_S):
         _compare(counters[one.receiver], one.seen, error_s < NEAR_S)
         _compare(counters[two.receiver], two.seen, error_s < NEAR_S)
-    coupled = error_s < SAME_ZERO_S or (once and _agree_again(one, two, aircraft, pairs))
+    fits = error_s < SAME_ZERO_S and not (radios[one.receiver].young or radios[two.receiver].young)
+    coupled = fits or (once and _agree_again(one, two, aircraft, pairs))
     if coupled and not error_s >= NEAR_S:
         _learn(counters[one.receiver], one, two.seen, aircraft)
         _learn(counters[two.receiver], two, one.seen, aircraft)
@@ -359,9 +362,10 @@ def _agree_again(one: Record, two: Record, aircraft: int, pairs: Array) -> bool:
     moved_s = abs(one.reading_s - two.reading_s - pair.apart_s)
     known = (pair.one, pair.two) == (one.receiver, two.receiver)
     if known and moved_s < _AGREED_S + DRIFT * elapsed_s:
-        pair.agreed += pair.agreed < _ENOUGH - (aircraft == pair.aircraft)
+        alike = aircraft == pair.aircraft or abs(one.reading_s - pair.first_s) < _MOMENT_S
+        pair.agreed += pair.agreed < _ENOUGH - alike
     else:
-        pair.agreed, pair.aircraft = 1, aircraft
+        pair.agreed, pair.aircraft, pair.first_s = 1, aircraft, one.reading_s
     _state(pair, one, two)
     return bool(pair.agreed >= _ENOUGH)
 

@@ -16,8 +16,8 @@ it has held for a while in a *wide* group: one of many counters, or of most that
 Only this lets a level rise faster than crystals drift: a whole group has stood just as far behind
 for minutes. That is likelier a leap of the server's clock than a queue, but it may be either. So
 those zeros are *doubted* for an hour: they date copies, and prove no time. So are zeros while feeds
-with no counter keep bringing messages before the times that they give. So, for a moment, is a first
-level that any one member was ahead of.
+with no counter keep bringing messages before the times that they give, or several members have more
+lag than they allow. So, for a moment, is a first level that any one member was ahead of.
 """
 
 import math
@@ -260,7 +260,7 @@ def _date(
     doubted_until = np.sort(
         np.array([radios[row].doubted_until * (zeros[row].zero != 0.0) for row in group])
     )[len(group) // 2]
-    late = [level + zeros[row].offset > counters[row].preceded + _AHEAD_S for row in group]
+    late = [level + zeros[row].offset > _shown_by(counters[row]) + _AHEAD_S for row in group]
     lowest = min([counters[row].lowest - zeros[row].offset for row in group])
     if 2 * stood > len(group):
         level, doubted_until = arrived, now + _DOUBTED_S
@@ -273,6 +273,13 @@ def _date(
         if level < math.inf and counter.upset_at != now and not _belies(counter, zero, level, now):
             zero.dated, zero.zero = True, level + zero.offset
             radios[row].doubted_until = doubted_until
+
+
+@inner
+def _shown_by(counter: Record) -> float:
+    """Its zero is no later, by feeds with no counter and by the lag that intake has measured."""
+    last = counter.last
+    return float(min(counter.preceded, last.seen - last.lag_s - last.reading_s))
 
 
 @jit
