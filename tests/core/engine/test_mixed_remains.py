@@ -57,6 +57,11 @@ SCENES = {
     "the same, in another sky": draw(90244),
     "a loop on feeds whose delays have just ended": draw(90047),
     "a slow counter with no zero, after a freeze": draw(80153),
+    "a counter and its stream against a guessed time": draw(310346),
+    "the same, seconds apart in one burst": draw(311608),
+    "a freeze that only feeds which are behind still show": draw(311218),
+    "a lap that a receiver which is set aside counts": draw(311820),
+    "two places where a claim has just stopped": draw(311653),
 }
 
 

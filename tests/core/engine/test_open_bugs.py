@@ -3,6 +3,7 @@
 import pytest
 
 from benchmarks import unkind
+from tests.core.engine.mixtures import WRONG, count, draw
 from tests.core.engine.test_recurrence import heard_again, looping
 from tests.core.engine.test_sick_clocks import assert_inside
 from tests.core.engine.test_time_basis import queued, told
@@ -16,6 +17,11 @@ def is_open(bug):
 @is_open("wobbling-repeats-unjudged")
 def test_with_no_counters_a_first_lap_that_only_a_new_hearer_brings_gets_a_verdict():
     assert len(heard_again(looping, 3, sent_s=13).run()) == 21
+
+
+@is_open("mixed-faults-remain")
+def test_counters_that_all_step_as_the_calibrator_fails_over_give_no_false_time():
+    assert not any(count(draw(313156), WRONG).values())
 
 
 @is_open("radios-pause-alike")

@@ -110,6 +110,7 @@ def shown_order(message: Message, other: Message, copies: Rows[Copy]) -> int:
     telling |= ahead and max(message.blur_s, other.blur_s) < ROUGH_S
     telling &= max(message.spread_s, other.spread_s) < UNKNOWN_SPREAD_S
     far = abs(placed_s) > (_FAR_S if telling else _LATENCY_S)
+    far &= min(message.lead_s, other.lead_s) > 0.0  # in line, a place behind the last is a stop's
     guessed = min(message.footing, other.footing) == Footing.BEHIND.value
     return by_place * (far and abs(placed_s - apart_s) < noise_s and not guessed)
 
@@ -285,6 +286,7 @@ def _by_one_receiver(
 ) -> int:
     """The order that the receivers which heard both messages agree on, if there are any.
 
+    A counter that its own stream bears out needs no estimate to agree.
     A counter that runs against its own stream may have jumped back, so it takes two of those, and
     only by as little as some feeds delay each copy separately. For that reason too, a stream with
     no counter counts only in a backlog.
@@ -300,7 +302,8 @@ def _by_one_receiver(
                     _steps_between(own, other) if sooner else _steps_between(other, own)
                 )
                 in_order = one_stream and not (counted_s < 0.0 if sooner else counted_s > 0.0)
-                if abs(counted_s - apart_s) < SETTLE_S + spread_s and not stepped:
+                leeway_s = math.inf if in_order else SETTLE_S + spread_s
+                if abs(counted_s - apart_s) < leeway_s and not stepped:
                     near = not one_stream or abs(_later_s(own, other)) < _LATENCY_S
                     weight = 2 if in_order else int(near)
                     before += weight * (counted_s > 0.0)

@@ -34,7 +34,7 @@ def source_of(copy: Record, counter: int) -> int:
 @inner
 def can_count(copy: Copy) -> bool:
     """A receiver that is set aside is no witness, but its counter still shows a repeat."""
-    return copy.flags & (HEARSAY | CLOCKED) != HEARSAY
+    return bool(copy.counter or not copy.flags & HEARSAY)
 
 
 @inner

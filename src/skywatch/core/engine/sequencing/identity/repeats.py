@@ -255,10 +255,11 @@ def _are_likely(register: Register, aircraft: Aircraft) -> bool:
 def _is_overdue(
     register: Register, aircraft: Aircraft, arrival: Arrival, twin: bool, feeds: Rows[Feed]
 ) -> bool:
-    """With a counter, its own source and the track must both show that the aircraft is frozen."""
+    """With a counter, the track and its own prompt feed must both show that it is frozen."""
     reception, time = arrival.reception, heard_at(arrival)
     zeroed = reception.receiver < len(feeds) and feeds[reception.receiver].zero != 0.0
     frozen = aircraft.hovering and reception.flags >= _FROZEN
+    frozen &= not _is_behind(reception, feeds)
     if reception.flags & BACKLOG or (reception.clock and (zeroed or not frozen)):
         return False
     few = registers.get(register, SENDINGS) <= 2  # a slow copy may have dated the last
