@@ -42,7 +42,7 @@ That was so for 3 aircraft at 00f5d040, 27 at d878b991 and 28 at 5beaca6d. With 
 
 ## Leads
 
-- After all six machines lost power, ingest nodes took no feeders for 41 to 86 s after they had loaded, until storage was back. That is probably [the lack of cluster time](bugs/restart-refuses-feeders.md).
+- After all six machines lost power, ingest nodes took no feeders for 41 to 86 s after they had loaded, until storage was back. They lacked cluster time, which [no longer waits for storage](bugs/restart-refuses-feeders.md#after-a-power-cut).
   Servers reloaded up to three times as they joined withheld groups, and their routes were made afresh. It was not timed on idle cores.
 - A stream that resumes from an old id first says `delayed` with a `lag_s` near 0, though it is a minute behind.
 - Coverage gaps opened around pauses of 11 and 26 s. Whether those notices were right was not checked.

@@ -95,3 +95,61 @@ The node is at 2.4 times that floor, and no part of the gap is large. In the who
 | each feed's sightings side by side, in 128 rows | over 3,000, since busy feeds overflow into one long run |
 | `is_routine` on every frame, with no list first (one run) | classifying 248, against 176 |
 | Zstandard with longer matches and a tiny hash table | encoding 84, against 91; not kept |
+
+## A third round, from a profile of the whole
+
+The whole `world` at dfd310e3 ran on hosts that lost up to half of their time. Its profile showed three costs that the benchmark of one node hides, since that runs for 15 s and is never late:
+long reads on late nodes (6%, and more in intake), the copy of all sightings once a minute (5%), and look-ups of receipts (5%).
+
+| change | by itself | how measured |
+| --- | --- | --- |
+| Each feed has its own table of sightings (c9184814). | following feeds 135 to 166 ns a reception, then 106 to 118 on a like load; tidying 12 to 101 ms, then 4 | recorded reads of `growth`, old and new side by side |
+| Squitters are weighed in a loop of their own, and clocks noted while picking (the same commit). | picking 49 to 57 ns, then 29 to 33 | the same |
+| Long reads go through intake 192 KiB at a time (d4d1203f). | a sweep after 1.2 s took 860 and 872 ns a reception, then 434 and 460. The two rows above give about 70 of that. | the same reads, six sweeps joined |
+| A table of bits stands before the receipts (d30b46d2). | the look-up fell from 1.1% of the node to 0.8%. It was 3.3% in the whole, where tables are larger. | `py-spy`, one run each |
+| Pairs are followed in one compiled pass (8ac1930e). | 3.3 ms a report, then 0.6 | 60,000 receivers |
+
+A third of `follow_feeds` had been on the first of four prefetches, which points to the TLB and not the cache. That is why fetching further ahead had gained nothing.
+The earlier try at keeping a feed's rows together gave each 128, and busy feeds overflowed. Now a feed's table doubles by itself. A first version forgot addresses only by the node's clock, and a test showed that a long spool then reached the limit of addresses in view.
+Batches were equal to the old ones in every tick of five simulated streams, of up to 240 s. An address may now be forgotten sooner after its 120 s.
+
+All together, against dfd310e3, side by side on four cores at loads of 16 to 37, with the commands of the second round:
+
+| cores | before | after | ratio |
+| --- | --- | --- | --- |
+| one node's share of `world` | 0.418, 0.487, 0.552 | 0.382, 0.456, 0.475 | 0.86 to 0.94 |
+| one node of `growth` | 0.262, 0.281, 0.262 | 0.250, 0.246, 0.233 | 0.88 to 0.95 |
+
+So a node that keeps up gained a tenth, and is still over twice its floor. `recv` is 24% of it, classifying 13%, following feeds 8%, encoding 8% and parsing 6%. No other line has over 3%.
+Classifying is flat: its worst instruction has 8%. Parts of 48, 96 and 384 KiB were no better than 192.
+
+The spare is still parsed. Passing over only its frames that are no positions would save about 4%, by estimate. But a jammed aircraft's frames would be lost for a second when the first node failed, and two connections promise to lose nothing.
+
+## A node that has fallen behind
+
+In that run two survivors of a cut fell behind and stayed so. With no input at all, four nodes recorded their backlogs at about a quarter of the rate that another had at the same time.
+That is the share of a slow log, and we read from their profiles that their own turns had made their logs look slow.
+
+| cause | cure |
+| --- | --- |
+| A backlog was cut into parcels of 7,000, each with two files and two syncs. Holding took up to 27% of a late node. | A parcel has 7,000 for each shard. |
+| Up to 20,000 parcels were scanned many times a tick, for 15 to 20% of the thread. | Those not yet held are listed apart, and several scans stop early. Counting and planning still visit all. |
+| Each parcel was read in a thread call of its own, and each return could wait for a sweep. | One call reads all that an entry or a sifting needs. |
+| The time spent sifting counted against the log. | It does not. |
+| Unused receipts came back from the shelf after every spell, and rebuilding their table took 13%. | Only those near the parcels in hand do (c7bd6c53). |
+| One sifting of 400,000 after each entry capped a node at a million a second. So the earlier repair's 201 s for 200 million was that constant, and not its thread. | Up to five, until the next entry is due (3697b0f7). Not in the first 10 s, when it would outrun the receipts. |
+
+    python -m benchmarks.backlog 100 0.3     # and 0.6
+
+| a second, one run each, side by side | dfd310e3 | now | allowed by the pace |
+| --- | --- | --- | --- |
+| a backlog that must be recorded, with 30% of the thread busy | 162,000 | 300,000 | 315,000 |
+| the same, with 60% | 144,000 | 240,000 | 315,000 |
+| one that has all its receipts, with 40% (a script with a real disk) | 1,040,000 | 3,720,000 | |
+
+The first four cures came together, so their shares are not known. Sifting more makes an entry start 45 ms later on average, while it lasts.
+
+We did not let a slow log earn its share by time in place of by entry. On a narrow link that would make entries up to four times as slow, and turn live receptions into a backlog.
+
+**What stands in the way.** The whole has not been run with these, so it is not shown that such a survivor recovers. All logs together get at most 1.26 million old receptions a second, for 12 shards, and scorers took 11 to 14 cores for 0.8 million.
+What a node reads over 2.5 s late is old too. So with four or more backlogs, a node that goes on reading that late gets less than its own 330,000 a second.

@@ -445,6 +445,7 @@ For each, a test stages two worlds that give the same bytes.
 - [restart-merges-repeats](restart-merges-repeats.md): After an ingest node restarts, `export` can merge two receptions of the same bytes
 - [restart-opens-false-gap](restart-opens-false-gap.md): A rolling restart opened a false gap over receivers with an empty sky
 - [restart-refuses-feeders](restart-refuses-feeders.md): An ingest node that restarted with no majority took no feeders
+- [restarts-fail-status](restarts-fail-status.md): In a large network, receivers that restarted made `status` fail
 - [rested-copy-outstays-second](rested-copy-outstays-second.md): In a large cluster, a copy could be only in memory for 1.16 s
 - [restore-drops-hubs](restore-drops-hubs.md): `restore` dropped every hub
 - [restore-forgets-withdrawn-uuids](restore-forgets-withdrawn-uuids.md): After a restore, a hub's list could bring back a revoked UUID

@@ -18,6 +18,9 @@ How often a reception is recorded in the tests' simulation (20 s; seeds 0, 101 a
 **Cure.** A copy's wait counts from when it may have arrived, and ends on the disk. No cluster has entries of 0.6 s any more.
 
 **What is left.** With 0.4 s the same simulation records 1.05 copies in one data centre and 1.09 in three, where the test asks for 1.02. A copy that just misses the first node's read is recorded by both, in entries that end together.
-Only the earlier is needed, and the first node cannot know that in time. The whole `world` recorded about 1.05. Reading spares' sockets before the others' would make it rarer, and is untried.
+Only the earlier is needed, and the first node cannot know that in time. The whole `world` recorded about 1.05. Reading spares' sockets before the others' is untried, and could not help that simulation, whose nodes read at one instant.
+There the node with the slower path is first for half of the receivers. A cure must let the faster lead, which needs the two to agree on it, and was not built.
+
+It is far worse on starved hosts. A node that reads over 0.1 s late leaves its partner's copies with the first times, so both are recorded. Two nodes that shared one busy process recorded 1.07 to 1.49.
 
 Tests: tests/live/ingest/test_second_copies.py, and `test_over_like_paths_hardly_any_is_recorded_twice` in test_simulation.py beside it.

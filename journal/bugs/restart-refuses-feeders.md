@@ -1,6 +1,6 @@
 # An ingest node that restarted with no majority took no feeders
 
-Cured, if the machine has cluster time. Found by an independent test under pressure. With all three ingest nodes restarted in one outage, no feeder could connect for the last 55 s of the run. A plain feeder drops what it hears meanwhile.
+Cured, also [after a power cut](#after-a-power-cut) if the clocks agree. Found by an independent test under pressure. With all three ingest nodes restarted in one outage, no feeder could connect for the last 55 s of the run. A plain feeder drops what it hears meanwhile.
 
 **Cause.** A node took its log over before it opened its ports, and that needs a majority. It wanted the last entry for the next id, and for the next number of a parcel, which is a batch that waits on its disk.
 With no storage server in reach, it did not get as far as that, since it had no registry.
@@ -25,10 +25,21 @@ With no storage server in reach, it did not get as far as that, since it had no 
 
 The leap needs a clock that is later than at the last such start. If it is not, the run still records its own parcels, and only a second restart in the same outage could lose them.
 
-**What is left.** A node takes no feeders while its machine has no cluster time. That needs a restart of the machine or its supervisor, with no majority, and with no other machine in reach that has the time.
-A machine that reaches neither other would refuse feeders anyway, as one that is cut off. So this matters after all machines restart and storage then stays down, or the clocks disagree.
+## After a power cut
+
+Cluster time began only once the logs could be read, since it must not be before them. When six machines lost power together, that took 41 to 86 s, and no node took feeders meanwhile.
+
+Each machine now keeps a *bound* on its disk: its cluster time plus 10 s, renewed every 4 s. Every commit needs machines that store, so no log is later than the latest of their bounds.
+Time starts at the median of their clocks if all of them answer, each has a bound, the median is past all bounds, and no clock is half an hour before it. The logs could then only lead to that same time, so nothing is provisional.
+An orderly stop removes the bound, since an older release would not renew it. It costs each machine one small synced file every 4 s.
+
+In the test, three machines crash and their storage servers stay dead. An ingest node takes a feeder and holds what it sends, and `export` later has all of it. The six machines' power cut was not run again.
+
+Letting the kernel accept and buffer connections was not built. A crash would then cost far more than a second, and a machine that is cut off would draw feeders from those that work.
+
+**What is left.** Feeders still wait for storage if a machine that stores is absent, has lost its disk or was stopped in good order, or if the clocks went back or disagree.
 We did not fall back on the wall clock. One that is a day fast would put that day in the log, and cluster time could never go back. Receptions could be held under a provisional time, and dated later. That needs each boot's offset on the disk, and was not built.
 A second look at it found three more things that rest on cluster time: the numbers of parcels, each feed's floor, and the times of revocations. So it needs a spool of raw bytes apart from the parcels, replayed as `skywatch feed`'s is. That is not built either.
 A node with no sound copy of the registry, as on its first start, waits for any one storage server.
 
-Tests: tests/live/ingest/test_restarts.py, and the last of test_stopping.py, on real processes.
+Tests: tests/live/ingest/test_restarts.py, the last two of test_stopping.py, on real processes, and the last two of tests/cluster/test_clock.py.
