@@ -46,6 +46,6 @@ That was so for 3 aircraft at 00f5d040, 27 at d878b991 and 28 at 5beaca6d. With 
   Servers reloaded up to three times as they joined withheld groups, and their routes were made afresh. It was not timed on idle cores.
 - A stream that resumes from an old id first says `delayed` with a `lag_s` near 0, though it is a minute behind.
 - Coverage gaps opened around pauses of 11 and 26 s. Whether those notices were right was not checked.
-- A spare's waiting copies do not hold back `held_from`, which takes the order of arrival for exact. One run aimed at that, and found no wrong order.
+- A spare's waiting copies do not hold back `held_from`, which takes the order of arrival for exact. One run aimed at that, and found no wrong order. It has since been [staged](bugs/waiting-spare-hides-arrival.md).
 - Not tried: `skywatch feed` and hubs beside spares, entries over 1 MiB between data centres, cuts long enough to shelve many receipts, a damaged replica that must stand for election,
   trimming of shards' logs (which takes an hour), an object store, webhooks, and an upgrade of six machines.

@@ -82,7 +82,7 @@ The code is in b0d7a592.
 ## The count
 
 These are lines by `wc -l`, with comments and blanks, of `intake/{lag,queues,rate,drift,floors,batches,cadence}`, `ingest/introductions`, `radios/{ties,couplings,zeros,delays,behind}`, `model/paths`,
-`sequencing/{dating,redating,leaps,proofs}`, `history/hindsight`, `second_look/{misdating,reordering}` and all of `sequencing/identity/`. At d751e578 that is 4,597, which leaves out the 45 of `spells`. A quarter less is 3,447. It is now 3,481, which misses that by 34.
+`sequencing/{dating,redating,leaps,proofs}`, `history/hindsight`, `second_look/{misdating,reordering}` and all of `sequencing/identity/`. At d751e578 that is 4,597, which leaves out the 45 of `spells`. A quarter less is 3,447. It was then 3,481, and later guards have made it 3,651, which misses that by 204.
 The zeros got no shorter in the end: each rule that was removed made room for a guard that a proof needs.
 
 ## The smaller parts

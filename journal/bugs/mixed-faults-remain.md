@@ -1,6 +1,6 @@
 # Worlds of mixed faults still break a promise now and then
 
-**Open.** One of the last 600 fresh worlds had 12 copies with no verdict for 2 s, in 5.6 million messages: see [the last section](#since-held-logs). It was first found with far more, by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
+**Open.** About one fresh world in 400 had a breach, and all but two of those are cured: see [the last section](#the-last-sweeps). It was first found with far more, by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
 
 | breach | of 5.6 million messages | seeds to start from |
 | --- | --- | --- |
@@ -38,7 +38,7 @@ The same runs had false `sent` in seeds 50184, 50266, 60260 and 60413, of which 
 
 ## Since held logs
 
-[Held logs](../held-logs.md) cured all the seeds above, which are now plain tests in tests/core/engine/test_mixed_remains.py. That entry has each fresh sweep. These are left.
+[Held logs](../held-logs.md) cured all the seeds above, which are now plain tests in tests/core/engine/test_mixed_remains.py. That entry has each fresh sweep. These were left.
 
 | seed | breach | what the copies show |
 | --- | --- | --- |
@@ -46,4 +46,25 @@ The same runs had false `sent` in seeds 50184, 50266, 60260 and 60413, of which 
 | 90047 | 12 copies with no verdict for 2 s | A loop, with no counters. In the three that we read, a feed had just caught up. Its delay's spread was 8 s, which passes for an undated backlog, or its old delay of 2.3 s still stood. |
 | 90107, 90244 | one second `seq` each | The world is wrong, and the engine right. Equal bytes were sent just before and after the loop began, and `repeating` changed the frames of both, but only the second's truth. |
 
-The first two are expected failures in tests/core/engine/test_open_bugs.py.
+## The last sweeps
+
+Those four are now plain tests, as are the other cured seeds below. Each was traced by replaying one aircraft uncompiled.
+
+| seed | breach | cause | rule |
+| --- | --- | --- | --- |
+| 90107, 90244 | a second `seq` | The world's truth. | Bytes that are sent both before and after a loop's start stay as they are. |
+| 90047 | 12 copies with no verdict for 2 s | A delay that had just ended dated the copy early, or its spread made it undated. | With no counter, the rule of 2 s goes by arrival alone. Seeds 1 to 100 had 370 spare late verdicts, from 368. |
+| 80153, 311218 | spare | That rule also served a counter with no zero, here 30 s and 6 s slow. | The track must still be frozen, and the feed not known to be behind. |
+| 310346, 311608 | against a counter | One receiver's counter and its stream agreed, and were passed over because an estimate did not. | Those two need no third sign. |
+| 311820 | short | A receiver that was set aside left no mark while its counter was new. | Any counter leaves one. |
+| 311653 | order | A claim had just stopped, and its two parities' places passed for an order. | A place that is not ahead of the last message overrules no time. |
+| 311674 | a false alert | An honest aircraft was taken to drift by 700 m. We saw no cause in its dates. | Open, with [honest drifts](honest-drifts-alerted.md). |
+| 313156 | 42 false `sent`, up to 2.4 s early | Every counter stepped back at 59 s, some in a queue, and the calibrator failed over at 60 s. Stale zeros stood for 2 s more. Not traced further. | Open, and an expected failure in test_open_bugs.py. |
+
+A slow counter with no zero can still give a spare verdict, if its delay is unknown and the aircraft was frozen when last heard. A prompt one sends the same bytes, and without a verdict that spoof would go silent.
+
+| engine | fresh seeds | worlds with a breach |
+| --- | --- | --- |
+| fb8ca47a | 310001 to 310600 | 1 |
+| with a first cure of that one | 311001 to 312200 | 5 |
+| c09a2b5b, but for two changes to the zeros | 313001 to 313700 | 1 |

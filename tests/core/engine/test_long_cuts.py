@@ -7,7 +7,7 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.records import empty_batch, joined
 from tests.core.engine.stage import T0, Stage, bodies, cruise, late
-from tests.core.engine.test_late import frozen
+from tests.core.engine.test_late import frozen, hold
 
 CUT_S = 5
 
@@ -64,6 +64,13 @@ def test_nor_do_receivers_that_fed_only_the_node_that_was_cut_off():
     stage = Stage().fly(0, 700, circling, circling)
     verdicts, _ = cut_off(stage, lambda rows: rows["receiver"] < 3, 690, 1000)
     assert bodies(verdicts) == stage.frames and not late(verdicts)
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_nor_does_a_node_that_was_paused_and_reads_its_copies_that_late(clocked):
+    stage = Stage().fly(0, 700, by=range(3, 8))
+    stage.held_from = T0
+    assert not late(hold(stage, 0, 30, 690, clocked=clocked).run())
 
 
 def test_a_message_that_only_that_node_has_still_gets_its_verdict():

@@ -3,7 +3,10 @@
 import pytest
 
 from benchmarks import unkind
-from tests.core.engine.mixtures import WRONG, count, draw
+from skywatch.base.records import join
+from skywatch.core.intake.records import empty_batch
+from tests.core.engine.failures import as_tables
+from tests.core.engine.mixtures import WRONG, batches_of, count, draw, outcomes_of, world_of
 from tests.core.engine.test_recurrence import heard_again, looping
 from tests.core.engine.test_sick_clocks import assert_inside
 from tests.core.engine.test_time_basis import queued, told
@@ -22,6 +25,19 @@ def test_with_no_counters_a_first_lap_that_only_a_new_hearer_brings_gets_a_verdi
 @is_open("mixed-faults-remain")
 def test_counters_that_all_step_as_the_calibrator_fails_over_give_no_false_time():
     assert not any(count(draw(313156), WRONG).values())
+
+
+@is_open("waiting-spare-hides-arrival")
+def test_a_first_copy_that_waits_for_a_receipt_gives_no_wrong_order():
+    """Each receiver's faster connection is the spare, and its copies wait for 0.8 s."""
+    mixture = draw(330028)._replace(second_paths=1.0, clocks="missing", step_share=0.0)
+    world, waiting, batches = world_of(mixture), [empty_batch().receptions] * 8, []
+    for batch in batches_of(world, mixture):
+        waits = batch.receptions["id"] < len(world.frames)
+        waiting.append(batch.receptions[waits])
+        batches.append(batch._replace(receptions=join([waiting.pop(0), batch.receptions[~waits]])))
+    db = as_tables(world, batches, [*outcomes_of(mixture, world, batches)])
+    assert not db.sql(WRONG["order"]).fetchall()
 
 
 @is_open("radios-pause-alike")
