@@ -15,4 +15,6 @@
 | Two changes of engine in three, for half a second. | The takeover groups the last 5 s of receptions. | Grouping them before the fence. |
 | Twice with no fault, for under 0.2 s. | Not traced. | |
 
+[An independent test of two failures](../checking-two-failures.md#what-did-not-hold) found it far more often: in 8 to 21% of statuses, while no verdict took over 3.1 s. Its hosts were starved, and the cause is not traced.
+
 Tests, expected to fail: the three timed promises on data centres in tests/faults/test_partitions.py.
