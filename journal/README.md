@@ -16,4 +16,4 @@ Figures here are as measured at the time. Current ones are in [docs](../README.m
 | storage | [two lanes](two-lanes.md), [old and damaged disks](old-and-damaged-disks.md), [power cuts](power-cuts.md), [refilling a server](refilling-a-server.md), [the archive](archive-layout.md) and [its speed](archive-speed.md), [replay](replay-speed.md), [backup](backup.md), [small segments](archive-segments.md), [bursts on long links](bursts-on-long-links.md), [an object store](object-store.md), [selecting from the archive](archive-selecting.md), [safe defaults](safe-stores-and-disks.md), [any two machines](any-two-machines.md), [carrying the proof](carrying-the-proof.md), [its mechanisms and thresholds](storage-mechanisms.md), [small repairs](small-repairs.md), [what every process pays](costs-of-every-process.md) |
 | running it | [cluster time](cluster-time.md), [supervision](supervision.md), [restarting at peak](restarting-at-peak.md), [with no core to spare](right-of-way.md), [moving machines](moving-machines.md), [bottlenecks](cluster-bottlenecks.md), [first use](first-use.md), [idling](idle-cost.md), [forking nodes](forking-nodes.md), [growth on real machines](growth-runs.md), [the first release's figures](first-release-figures.md), [data centres](data-centres.md), [losing one](losing-a-data-centre.md), [the controller](controller.md), [rolling upgrades](rolling-upgrades.md), [monitoring](monitoring.md), [cost by role](cost-by-role.md), [credentials](credentials.md), [the audit log](audit-log.md), [the world runs](world-runs.md), [where the time goes](where-the-time-goes.md), [0.6 against 0.5](cost-against-0.5.md), [scoring in parallel](score-in-parallel.md), [the first compile](first-compile.md), [failing over far apart](failing-over-far-apart.md) and [its runs](data-centre-runs.md), [new fields in an upgrade](verdict-fields-in-padding.md) |
 | mending it | [which message a copy is of](registers.md), [errors that ranges share](shared-errors.md), [clearing](clearing.md), [proving the registry current](registry-proof.md), [the spool's files](spool-files.md), [what it all cost](cost-of-the-fixes.md), [times that leap ahead](doubting-leaps.md) |
-| testing it | [the simulator](simulator.md), [a second simulator](second-simulator.md), [fault checks](fault-checks.md), [a check of the speed work](checking-the-speed-work.md), [of two failures](checking-two-failures.md), [a review of its tests](reviewing-the-speed-work.md), [random waits](random-waits.md), [honest feeders](honest-feeders.md), [a real recording, live](real-recording-live.md), [a cheaper load](cheaper-load.md), [rerunning old bugs](rerunning-old-bugs.md), [starved clusters](starved-clusters.md), [sharing from the manual](sharing-from-the-manual.md), [the jobs from the manual](jobs-from-the-manual.md), [speed against its aims](aims-and-figures.md), [judging area events](judging-area-events.md), [the order of the tests](test-scheduling.md), [every pair of faults](pairs-of-faults.md), [the simulator's model](simulator-model.md) |
+| testing it | [the simulator](simulator.md), [a second simulator](second-simulator.md), [fault checks](fault-checks.md), [a check of the speed work](checking-the-speed-work.md), [of two failures](checking-two-failures.md), [a review of its tests](reviewing-the-speed-work.md), [of the release](reviewing-the-release.md), [random waits](random-waits.md), [honest feeders](honest-feeders.md), [a real recording, live](real-recording-live.md), [a cheaper load](cheaper-load.md), [rerunning old bugs](rerunning-old-bugs.md), [starved clusters](starved-clusters.md), [sharing from the manual](sharing-from-the-manual.md), [the jobs from the manual](jobs-from-the-manual.md), [speed against its aims](aims-and-figures.md), [judging area events](judging-area-events.md), [the order of the tests](test-scheduling.md), [every pair of faults](pairs-of-faults.md), [the simulator's model](simulator-model.md) |
