@@ -29,8 +29,8 @@ BUGS = {
         "recorded once",
         "crash-two-replicas",
         "live/ingest/recording/recorder.py",
-        "batch = parcel.batch or await asyncio.to_thread(self._holding.read, number)",
-        "batch = parcel.batch if parcel.is_fresh(self.through) else None",
+        "batches = {number: parcel.batch for number, parcel in parcels.items()}",
+        "return {n: p.batch if p.is_fresh(self.through) else None for n, p in parcels.items()}",
     ),
     "export keeps both connections' rows": Bug(
         "recorded once",
