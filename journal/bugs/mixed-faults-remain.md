@@ -1,6 +1,6 @@
 # Worlds of mixed faults still break a promise now and then
 
-**Open.** About one fresh world in 400 had a breach, and all but two of those are cured: see [the last section](#the-last-sweeps). It was first found with far more, by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
+**Open.** One of the last 600 fresh worlds was a verdict short, in 5.5 million messages, and two earlier worlds are not cured: see [the last section](#the-last-sweeps). It was first found with far more, by `python -m benchmarks.mixed_faults 20001 20600`, after [counting and proof](../counting-and-proof.md). That entry has the table.
 
 | breach | of 5.6 million messages | seeds to start from |
 | --- | --- | --- |
@@ -68,3 +68,10 @@ A slow counter with no zero can still give a spare verdict, if its delay is unkn
 | fb8ca47a | 310001 to 310600 | 1 |
 | with a first cure of that one | 311001 to 312200 | 5 |
 | c09a2b5b, but for two changes to the zeros | 313001 to 313700 | 1 |
+| 2c769b21 | 410001 to 410600 | 1 |
+
+So the aim of 600 worlds with no breach is missed by one verdict. In seed 410095 a lone hearer's counter leapt between two sendings of equal bytes, and a queue brought both in one burst. Intake took the second for an echo.
+An echo with a stray stamp would look much the same, but we have not staged that, so it is an expected failure and no limit. Those worlds had no other breach.
+They also had 936 copies of [a first lap](wobbling-repeats-unjudged.md) with no verdict for 2 s, which the checker counts apart.
+
+With no fault, `detection.py` at 2c769b21 on seeds 5100 to 5102 alerted 95% of `mixed` in 5 s and 43% of `no-clocks-untrained`. [d751e578 had](../one-sided-proofs.md#what-it-gave) 94% and 42%.

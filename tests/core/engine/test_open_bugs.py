@@ -27,6 +27,11 @@ def test_counters_that_all_step_as_the_calibrator_fails_over_give_no_false_time(
     assert not any(count(draw(313156), WRONG).values())
 
 
+@is_open("mixed-faults-remain")
+def test_a_repeat_is_judged_though_its_lone_counter_leaps_in_the_same_burst():
+    assert not any(count(draw(410095), WRONG).values())
+
+
 @is_open("waiting-spare-hides-arrival")
 def test_a_first_copy_that_waits_for_a_receipt_gives_no_wrong_order():
     """Each receiver's faster connection is the spare, and its copies wait for 0.8 s."""
