@@ -246,6 +246,67 @@ The fall in clean verdicts was mostly the seed: 60004 gave 97.5% in this cut and
 
 The 95% also has no slack. Only 91 to 96% of ordinary attacks, by 100 s, had a suspect verdict on a message sent in their first 2 s, however late it came. With two hearers 62% did, and with ten or more 96%.
 
-## The third table
+## The third table, at e947f567
 
-The question: with those faults mended, does the whole meet its target on a fresh seed?
+    skywatch bench world --near --set seed=60006 --set quiet_s=60 --fault cut-off --fault-after 100
+
+The question: with those faults mended, does the whole meet its target on a fresh seed? **It does not.**
+These were another 24 machines, the quietest of 44 while all worked. Still, two of those that were cut off lost 21 to 44% of their time throughout, and one that stored lost 27% in the repair.
+
+### Against the target
+
+| | wanted | measured | |
+| --- | --- | --- | --- |
+| with no fault | 24 cores, 50 GiB | 36.4 cores, 53 GiB | missed |
+| through the cut | 34 cores | 36.0, of which the survivors took 28.7 | missed |
+| p99 of every 10 s | 5 s | Over it once in the cut (5.3 s), and 8 times in the repair's first 180 s (at most 6.5). | missed in 9 periods of 120 |
+| attacks alerted in 5 s | 95% | 95.0% before the cut, 86% in it, and 93% after. Of its first 5 s 65% were, and of the rest 94%. | missed |
+| busiest link | 3 Gbit/s | 3.1 to 3.6 for 30 s | missed |
+| missing, misordered | none | none of 457,000 | met |
+| doubled | none | None of those. But 17 untimed aircraft [probably had some](bugs/old-backlog-judged-again.md) afterwards. | in doubt |
+| false incidents | 1 in 1,000 hours | none in 10,800 | met |
+| `status` after the repair | passes in 600 s | It never did. Before the cut it passed 19 of 20 times. | missed |
+
+| | steady | cut | repair | limit |
+| --- | --- | --- | --- | --- |
+| ingest nodes' cores | 9.5 | 9.9 | 10.9 | 4.2 |
+| scorers' | 9.3 | 8.8 | 11.7 | 5.7 |
+| gateways' | 5.8 | 6.3 | 9.3 | 0.6 |
+| storage servers' | 4.3 | 3.7 | 5.4 | 0.6 |
+| archivers' | 3.7 | 3.4 | 4.6 | 2.3 |
+| the rest | 3.9 | 3.9 | 4.5 | 0.6 |
+| all; the most in 10 s | 36.4; 38 | 36.0; 41 | 46.4; 53 | 14 |
+| GiB; the most | 53; 55 | 64; 70 | 84; 95 | |
+| typical verdict; the slowest 1%, s | 1.05; 2.9 | 1.36; 3.9 | 1.35; 5.3 | 0.25; 0.35 in the cut |
+| percent stolen from those that compute; that store | 10; 5 | 10; 11 | 9; 11 | |
+
+**The speed work since 8881da6d does not show in the total,** which was 33.5 cores. Hosts and seed differ, and dfd310e3 took about 41 on starved ones, so these runs cannot measure a gain of a tenth or two.
+What does show: gateways take 0.5 cores more in the cut instead of 2.7, the dispatcher stays under 0.4 on average, and no survivor kept a backlog.
+
+| seconds after the repair | half | 90% | last | limit | why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| replicas | 161 | 161 | 161 | 14 | waiting, in JetStream's copy; 64% idle |
+| the archive | 236 | 276 | 276 | 41 | rationed, and after the replicas |
+| backlogs | 311 | - | - | 36 | The two starved nodes still held 320 million receptions. With the load stopped, they needed about seven minutes more. |
+| streams current | 0 | 226 | - | 210 | 46 never were: two worldwide ones, and 44 that shared a gateway with one of those |
+
+### Two more faults
+
+    skywatch bench world --near --set seed=60006 --set quiet_s=35 --set duration_s=210 --fault reconnect --fault-after 10
+
+The same machines, started afresh. By then one that stored lost 56% of its time, and the p99 was 22 s before any fault. None of the 396,000 timed messages had a wrong or missing answer.
+
+| fault | result |
+| --- | --- |
+| All 2,000 streams left for 10 s, and came back at once. | Half were current in 4.8 s, and 99% in 53 s. Six never were. The cluster was itself late until the cut below, so this is a miss that says little of the gateways. |
+| 45 s later that machine's data centre was cut off. | The p99 fell to 2.1 to 2.4 s. |
+| 40 s into the cut, a storing machine elsewhere was stopped in good order, which took 2.6 s, and started at once. `machines safe` had said no. | **Late for about 20 s:** three periods had a p99 of 15.4, 12.6 and 7.5 s, and the longest wait was 25 s. Then it was 2.9 s or less. The target is to stay on time. |
+
+### What stands in the way
+
+Cores are 2.6 times their floor. The causes under the second table stand, but for the gateways' handshakes. These runs add:
+
+- **Starved hosts.** A returned node with 60% of its cores hardly drains a backlog beside its live traffic. A storing machine with half makes every shard late.
+- **The cut's first instant.** 99.7% of its jumps had a suspect verdict at an operator in 5 s, but a third of the alerts took 5 to 6 s. So the alerts' own failover is next.
+- **A catching-up gateway is full,** at 1.0 to 1.1 cores, half of it in sending.
+- **The benchmark's clients leave too soon** to judge a backlog that brings no verdicts and no `delayed`. They left with 310 million receptions waiting.

@@ -23,6 +23,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
 - [mixed-faults-remain](mixed-faults-remain.md): Worlds of mixed faults still break a promise now and then
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
+- [old-backlog-judged-again](old-backlog-judged-again.md): A backlog of over 15 minutes probably gave a few aircraft second, late verdicts
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [radios-pause-alike](radios-pause-alike.md): Two busy radios that pause alike pass for two feeds in a queue
