@@ -90,7 +90,36 @@ These ran on five busy cores, with 24 to 120 receivers, so they say nothing of w
 
 **Wrong guess.** We expected `rescore` to call an incident new if it had opened long before the period. Its alert each minute prevents that.
 
+## After the last fixes
+
+A second tester, also a model that wrote none of Skywatch, repeated the check at 2c769b21 with the same two checkers. Ingest's backlog, receipts and sifting had been rewritten since, and cluster time now [starts from a bound](bugs/restart-refuses-feeders.md#after-a-power-cut).
+Each plan ran once, two or three at a time on seven busy cores, with 30 to 200 receivers. So these say nothing of waits.
+
+**In all seven, nothing confirmed was lost, and no verdict was missing, doubled or misordered.** The last column is the oldest reception that a machine took and then lost, counted back from its crash. A second is allowed.
+
+| what was done | receptions | oldest loss, s |
+| --- | --- | --- |
+| Six machines, a twelvefold surge on one core, a data centre's power lost within it, and later another's. Both checkers ran to the end. | 569,730 | 0.50 |
+| One of three machines cut off for 690 s. Its ingest node was killed after 520 s with 2,606 parcels on disk, and it then lost power. Both were done again as it drained, with 2,561 and 2,285 left. | 941,204 | 0.39 |
+| One of four cut off for 740 s and so healed away, with a restart, every scorer killed, and a reshard. This gave 1,386 second verdicts at a8bf7f32. | 252,004 | none |
+| One of three cut off for 150 s at 17,000 receptions a second. Its ingest node was paused during the cut and just after, and another's later. | 4,726,148 | none |
+| All six machines lost power at once, three times. Feeders were taken again 7 to 11 s after each start. | 177,159 | 0.34 |
+| The same four times, twice while ingest nodes held what they had taken before storage was back. | 114,676 | 0.23 |
+| One server: two power cuts, a kill and a full disk. Then growth to three machines, with a power cut during it and one after. | 311,074 | 0.12 |
+
+In the last three, each loss of power also deleted the machine's proof in `/dev/shm`. The bound's file was not on the disk that lost its unsynced writes.
+An earlier tester's four scripts held too: three of full disks, and an overload of 6 million receptions that once gave second verdicts.
+
+**What the checkers flagged, and why it is no broken promise.**
+
+- In two runs, one and four alerts that clients got were not in the export. Each was issued after the export's file had been written.
+- The second checker called 12 frames of receivers with no counter doubled. Such a frame is sent again when an aircraft freezes, and none was exported more often than its receiver had heard it.
+- The first checker expects no loss with two connections, also when every machine has lost power. The second allows each crash its last second, and found none older.
+- Waits, `delayed`, gaps in tracks and coverage gaps were flagged round the overload, the double faults and the end of feeding. They were not judged.
+
+**Not followed up.** A fifth of these skies' aircraft are spoofed, each with an offset of its own, and they were told as area events. One opened 19 s after all feeding had ended.
+
 ## Not tried
 
 Two failures at `peak`'s load, or on more than six machines. A second failure before the first's return has been copied. Old or empty disks, and healing, on real machines.
-The overload on any commit after dfd310e3. A cut of over half an hour, and the order of verdicts while a stand-in writes a lost machine's log under thin coverage.
+A loss of power on all machines whose clocks then disagree. A cut of over half an hour, and the order of verdicts while a stand-in writes a lost machine's log under thin coverage.
