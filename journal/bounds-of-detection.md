@@ -53,6 +53,38 @@ Several other late drags had every kind of evidence, but no pair had been partin
 | coasts, and real timing | 601 and 1,445 | the same | none |
 | drifts that stop at 650 m | 929 | | 15; 16 are alerted |
 
+## Fresh seeds
+
+These are seeds from 190000, at 2c769b21. [The manual](../docs/detection.md#results) has all of them. Here are those that d751e578 ran too, as the percentage alerted in 5 s and in 30 s, and then the false incidents.
+
+| world | spoofs | honest hours | d751e578 | now | honest messages clean, % | aim in 5 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `everyday` | 1,905 | 1,339 | 94.3; 97.8; 0 | 94.9; 97.8; 0 | 89.5; 89.6 | 95 |
+| coasts | 1,657 | 1,197 | 71.7; 88.8; 0 | 74.8; 89.6; 0 | 47.3; 47.4 | 76 |
+| `jamming-drag` | 1,649 | 860 | 75.0; 89.8; 0 | 76.3; 89.6; 0 | 87.6; 87.7 | |
+| no clocks, untrained | 956 | 670 | 42.2; 60.1; 0 | 43.1; 60.1; 0 | 69.7; 71.5 | |
+| `thin-coasts` | 2,241 | 4,398 | 60.9; 80.8; 155 | 65.3; 81.2; 5 | 42.8; 47.5 | |
+| `cheap-clocks` | 1,291 | 2,658 | 88.1; 94.6; 17 | 90.6; 95.4; 0 | 86.9; 87.4 | |
+| `attack-edges` | 3,949 | 1,969 | 80.2; 93.0; 10 | 87.4; 93.1; 0 | 80.6; 81.2 | |
+| `cold-drags` | 10,596 | 1,808 | 14.7; 59.5; 9 | 23.2; 63.4; 1 | 67.4; 68.8 | |
+| real jumps | 420 | | 95.5; 97.9; 0 | 95.5; 96.9; 0 | | 94 |
+| real drags | 407 | | 60.0; 88.7 | 64.1; 88.0 | | 66 |
+| real entering | 416 | | 74.5; 93.5 | 83.9; 94.2 | | 82 |
+
+**Thin coasts miss the aim of 2 false incidents in 4,000 hours.** The 36 worlds that we had planned had 6 in 4,594 hours. We then added 28, to compare with dfd310e3, which made 7 in 7,798. dfd310e3 had 4 in those 64, and three are common to both.
+We reran three of the other four with only the two changes above, and none showed. So few cannot tell the versions apart, and the 2 in 4,399 hours of the last seeds was probably luck. Six of the seven came in a network's first 310 s. We read none of them.
+
+**Stated doubts.** Pairs of clocks were beyond three sigmas in 1.3% of checks on thin coasts, and 0.8 to 0.9% in the other three families. Without clocks that had just stepped, it was 0.19%, and 0.04 to 0.07%. We count pairs and not clocks, and one wrong clock spoils about two.
+
+**Tracks.** Of 35,000 points in `warming-coast`, 99.8% were inside their radius, and 97.1% in the worst of ten worlds. In `unkind-coast`, `sick` and `no-fix`, over 99.9% were. [The staged case of three hearers](bugs/sick-clock-misplaces-tracks.md) still fails.
+
+**Cold starts on real timing.** Of 300 during a drag, none had a false incident, and 54% of the drags were alerted.
+
+Two things are worse than in d751e578. Both were so at dfd310e3, and we traced neither.
+
+- In `cold-drags`, 311 of 6.3 million spoofed messages were `clean` beyond their resolution. The 120 worlds that both ran had 87, for none. Nearly all were in seeds 190016 and 190130, two coasts where a whole region is dragged as the network starts.
+- On thin coasts, 0.13% of the messages that were heard have no verdict of their own, for 0.016%. In the one world that we read, each had the same bytes as another message that was judged, and most had one hearer.
+
 ## What bounds each aim
 
 - **Among 400 receivers,** declared errors and messages that nobody times [leave 96.2%](known-echoes.md#what-stands-in-the-way).

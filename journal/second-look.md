@@ -164,6 +164,7 @@ In benchmarks/second_look.py, on fresh seed 160000, all 153 spoofs are alerted w
 
 That rule ignored whether the crowd's clocks were usable, so twelve without could stand in for four stalled receivers with them. To ask for twelve usable clocks always would bring back the cold start's looks.
 So a crowd without them counts only until the aircraft has had one with them, and not for a span of which two late hearers have them. The start of `growth` now owes 5 aircraft a look, where that seed owed none.
+That is dear, since a look reads the whole record. In a cluster at `growth` the learner went from 0.1 to between 0.6 and 1.0 cores (e947f567, seeds 9941 to 9943), a tenth of the whole. We take these looks for the cause, but did not isolate it. The rule stays, since it cures a missed look.
 
 ## What bounds a look
 
