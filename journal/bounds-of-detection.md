@@ -80,10 +80,11 @@ We reran three of the other four with only the two changes above, and none showe
 
 **Cold starts on real timing.** Of 300 during a drag, none had a false incident, and 54% of the drags were alerted.
 
-Two things are worse than in d751e578. Both were so at dfd310e3, and we traced neither.
+Two things are worse than in d751e578. Both were so at dfd310e3.
 
-- In `cold-drags`, 311 of 6.3 million spoofed messages were `clean` beyond their resolution. The 120 worlds that both ran had 87, for none. Nearly all were in seeds 190016 and 190130, two coasts where a whole region is dragged as the network starts.
+- In `cold-drags`, 311 of 6.3 million spoofed messages were `clean` beyond their resolution. The 120 worlds that both ran had 87, for none. Nearly all were in seeds 190016 and 190130, two coasts where a whole region is dragged as the network starts. That is [an open bug](bugs/cold-drag-is-clean.md).
 - On thin coasts, 0.13% of the messages that were heard have no verdict of their own, for 0.016%. In the one world that we read, each had the same bytes as another message that was judged, and most had one hearer.
+  That is the price of [identity by counting](counting-and-proof.md). In six worlds of 500 s, from seed 190003, 2,822 of 1.87 million messages had none, and no bytes that were judged had fewer verdicts than any one receiver had heard sendings.
 
 ## What bounds each aim
 

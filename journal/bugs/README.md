@@ -5,6 +5,7 @@ One file for each: how it showed, its cause, and what was tried.
 ## Open
 
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
+- [cold-drag-is-clean](cold-drag-is-clean.md): In a regional drag at a cold start, some aircraft are `clean` just beyond their resolution
 - [counters-slow-alike](counters-slow-alike.md): Counters that are all 2% slow pass for a growing queue
 - [dragged-teacher-convicts](dragged-teacher-convicts.md): At a cold start, a dragged aircraft teaches the clocks, which then convict an honest one
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
