@@ -24,7 +24,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
 - [mixed-faults-remain](mixed-faults-remain.md): Worlds of mixed faults still break a promise now and then
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
-- [old-backlog-judged-again](old-backlog-judged-again.md): A backlog of over 15 minutes probably gave a few aircraft second, late verdicts
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [radios-pause-alike](radios-pause-alike.md): Two busy radios that pause alike pass for two feeds in a queue
@@ -370,6 +369,7 @@ For each, a test stages two worlds that give the same bytes.
 - [note-takes-over-mark](note-takes-over-mark.md): A note changed a mark, or silenced an alarm
 - [notes-overwrite-each-other](notes-overwrite-each-other.md): Two consoles' notes overwrote each other
 - [object-lock-bucket-refused](object-lock-bucket-refused.md): No upload could go to a bucket with Object Lock
+- [old-backlog-judged-again](old-backlog-judged-again.md): A backlog from before a counter restarted gave a few aircraft second, late verdicts
 - [old-backlog-second-seq](old-backlog-second-seq.md): A copy over ten minutes late took a second seq
 - [old-event-mark-vanishes](old-event-mark-vanishes.md): A mark on a past area event was answered 200, and never showed
 - [old-positions-false-incidents](old-positions-false-incidents.md): Honest positions 1.2 to 1.75 s old, on an airway off a coast, opened incidents

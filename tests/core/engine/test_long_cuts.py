@@ -60,6 +60,18 @@ def test_a_cut_of_up_to_half_an_hour_gives_no_message_a_second_verdict(end_s, un
     assert bodies(verdicts) == stage.frames and not late(verdicts)
 
 
+@pytest.mark.parametrize("until_s", [420, 900])
+def test_nor_does_a_counter_that_has_restarted_and_since_come_to_read_what_it_read_then(until_s):
+    stage = fed_twice(circling, 400)
+    stage.model.radios[["zero", "zero_ends"]][0], stage.model.clocks["island"][0] = (0, 0), 0
+    stage._rows = [
+        (*row[:2], row[2] - 300 * 12_000_000 * (row[5] == 0 and row[1] > T0 + 200), *row[3:])
+        for row in stage._rows
+    ]
+    verdicts, _ = cut_off(stage, second_connections, until_s, until_s + 150)
+    assert bodies(verdicts) == stage.frames and not late(verdicts)
+
+
 def test_nor_do_receivers_that_fed_only_the_node_that_was_cut_off():
     stage = Stage().fly(0, 700, circling, circling)
     verdicts, _ = cut_off(stage, lambda rows: rows["receiver"] < 3, 690, 1000)

@@ -203,6 +203,7 @@ def is_forgotten_lap(
     for last in aircraft.last_copies[: aircraft.last_count]:
         later |= last.receiver == reception.receiver and 0 < reading_s - last.reading_s < _RECURS_S
     later &= aircraft.unordered_seen < first and until < aircraft.last_time
+    later &= reception.server_time > aircraft.last_time - _RECURS_S  # or the counter has restarted
     held = feed.zero_since < first and until < feed.borne_until
     sound = held or not (feed.queued or reception.flags & BACKLOG)
     sound &= not (feed.young or feed.doubted)
