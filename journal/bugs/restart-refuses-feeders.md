@@ -33,7 +33,7 @@ Each machine now keeps a *bound* on its disk: its cluster time plus 10 s, renewe
 Time starts at the median of their clocks if all of them answer, each has a bound, the median is past all bounds, and no clock is half an hour before it. The logs could then only lead to that same time, so nothing is provisional.
 An orderly stop removes the bound, since an older release would not renew it. It costs each machine one small synced file every 4 s.
 
-In the test, three machines crash and their storage servers stay dead. An ingest node takes a feeder and holds what it sends, and `export` later has all of it. The six machines' power cut was not run again.
+In the test, three machines crash and their storage servers stay dead. An ingest node takes a feeder and holds what it sends, and `export` later has all of it. In [an independent test](../checking-two-failures.md) of six machines on one host, feeders were taken 7 to 11 s after each restart.
 
 Letting the kernel accept and buffer connections was not built. A crash would then cost far more than a second, and a machine that is cut off would draw feeders from those that work.
 
