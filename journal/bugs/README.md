@@ -40,6 +40,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
+- [two-silent-nodes-only-partial](two-silent-nodes-only-partial.md): With ingest nodes behind in two data centres, the status can be only `partial`
 - [waiting-spare-hides-arrival](waiting-spare-hides-arrival.md): With no counter, a copy that waits for a receipt can hide its message's first arrival
 - [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 

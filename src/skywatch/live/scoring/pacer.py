@@ -73,7 +73,7 @@ class TickInput(NamedTuple):
     slices: list[Slice]  # by ingest node, then by number
     lagging: int
     """How many failure domains have logs that are far behind, or have a backlog. It is at most one
-    while the cluster is built to do without those logs' machines."""
+    while those logs are only silent, and the cluster is built to do without their machines."""
 
 
 @dataclass
@@ -251,13 +251,10 @@ class Pacer:
         consumed = {ingest: log.consumed for ingest, log in drafts.items()}
         expected = min(now, clock - BEHIND_S)  # by the clock, as the shard's own lag adds to it
         overdue = now - STRIDE_S - BEHIND_S  # a restarted node may give all that it held at once
-        behind = [
-            ingest
-            for ingest, log in drafts.items()
-            if log.backlog or log.is_behind(expected) or log.oldest < overdue
-        ]
+        draining = {ingest for ingest, log in drafts.items() if log.backlog or log.oldest < overdue}
+        behind = draining | {ingest for ingest, log in drafts.items() if log.is_behind(expected)}
         is_survived = len({self.machines.get(i, i) for i in behind}) <= self.survives
-        most = 1 if is_survived else len(behind)
+        most = 1 if is_survived and not draining else len(behind)
         lagging = min(most, len({self.domains.get(i, i) for i in behind}))
         return TickInput(now, consumed, slices, lagging)
 
