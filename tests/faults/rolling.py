@@ -13,7 +13,7 @@ from tests.support.cluster import SKYWATCH
 
 ROLLING = "upgrade-machines-rolling"
 FROM_RELEASE = "upgrade-machines-rolling-from-release"
-LAST_RELEASE = "d751e578"
+LAST_RELEASE = "24ade7bd"
 _EDITS = [
     ("base/edition.py", r"SUPPORTED: Final = \(.*?(\d+),?\)", r"SUPPORTED = (\1, \1 + 1)"),
     ("core/model/model.py", r'ENGINE_VERSION: Final = "(\d+)"', r"ENGINE_VERSION = str(\1 + 1)"),

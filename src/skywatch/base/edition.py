@@ -7,7 +7,7 @@ machine can read it.
 
 from typing import Final
 
-SUPPORTED: Final = (1, 2, 3)
+SUPPORTED: Final = (1, 2, 3, 4)
 """Those that this release can write, the newest last."""
 
 in_force = SUPPORTED[-1]

@@ -20,7 +20,7 @@ from skywatch.core.model.clocks import no_guests, survey_of, surveyed_clocks, un
 from skywatch.core.model.sites import Sites
 from skywatch.core.model.zones import no_zones
 
-ENGINE_VERSION: Final = "6"
+ENGINE_VERSION: Final = "7"
 """Raise this with any change that could alter a verdict or the layout of a snapshot."""
 
 PARTS: Final[Mapping[str, Any]] = {
