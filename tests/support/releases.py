@@ -8,7 +8,7 @@ from pathlib import Path
 
 from tests.cluster.released.samples import unpack
 
-RELEASES = ("cb68ade", "4e097ac", "9566138", "2335af33", "d751e578")
+RELEASES = ("cb68ade", "4e097ac", "9566138", "2335af33", "d751e578", "24ade7bd")
 _REPOSITORY = Path(__file__).parents[2]
 _FOLDER = _REPOSITORY / "build" / "releases"
 
