@@ -1,5 +1,6 @@
 """The check of a planned route, and the airspace that answers name."""
 
+import itertools
 import time
 
 import pytest
@@ -56,19 +57,28 @@ async def test_a_jam_affects_its_stretch_and_is_named_by_its_airspace(rig, tmp_p
     assert answer["legs"][2]["to"]["name"] == "EHAM"
     assert await states(api, at(47, 5), at(53, 5), token="east") == ["unknown"]
 
+    drawn = (await api.ask("get", "/v1/airspace.geojson", "east"))["features"]
+    assert [each["properties"]["id"] for each in drawn] == ["LKAA"]
+
     spells = (await api.ask("get", "/v1/spells"))["spells"]
     spots = [
         (at(each["lat"], each["lon"]), at(each["lat"], each["lon"] + 0.001)) for each in spells
     ]
     assert [await states(api, *spot) for spot in spots] == [["affected"]] * 20
+    await rig.set_operator("east", region=rig.registry.operators["west"].region)  # too late for any
+    registry = api.gateway.app[coverage.GATEWAY].node.registry
+    await until(lambda: registry.version == rig.registry.version)
+    for spell, step in itertools.product(spells, (-0.13, 0.13)):  # 7.8 NM
+        beside = [at(spell["lat"] + step, spell["lon"] + east) for east in (0, 0.001)]
+        assert (
+            await states(api, *beside, token="east") == await states(api, *beside) == ["affected"]
+        )
 
     (listed,) = (await api.ask("get", "/v1/area-events"))["area_events"]
     assert [each["id"] for each in listed["airspace"]][:2] == ["EBBU", "LFFF"] and listed["near"]
     for path in "/v1/area-events/{area_event}", REPORT:
         firs = (await api.ask("get", path, incident=name))["airspace"][:2]
         assert sum(each["flights"] for each in firs) == 20
-    drawn = (await api.ask("get", "/v1/airspace.geojson", "east"))["features"]
-    assert [each["properties"]["id"] for each in drawn] == ["LKAA"]
 
 
 @pytest.mark.parametrize(

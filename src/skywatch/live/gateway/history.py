@@ -166,6 +166,12 @@ class AlertTables(CheckedTables):
         rows = self._search(f"SELECT * FROM spells# WHERE name IN ({members})", events)
         return [_spell(row[1]) for row in rows]
 
+    def spells_since(self, time: float) -> list[Spell]:
+        """Every operator's, and those of nobody's airspace, that began from that time on."""
+        query = "SELECT spells#.* FROM begun# CROSS JOIN spells# USING (name) WHERE hour >= ?"
+        spells = (_spell(row[1]) for row in self._search(query, [time // HOUR_S]))
+        return [spell for spell in spells if spell.since >= time]
+
     def joined(self, operator: str, event: str, since: float) -> list[tuple[float, Spell]]:
         """Returns when each of the operator's aircraft joined the event, and with which spell.
 

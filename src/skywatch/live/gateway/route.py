@@ -4,7 +4,8 @@ A stretch is `clear` only if it is covered at its level and all is on time.
 """
 
 import itertools
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
@@ -20,6 +21,7 @@ from skywatch.core.coverage.grades import FLOORS_FT, Coverage, Grade
 from skywatch.formats.alerts import AreaEvent
 from skywatch.formats.regions import region_polygons
 from skywatch.formats.reports import Passes
+from skywatch.formats.spells import Spell
 from skywatch.live.airspace.landmarks import aerodrome_named
 from skywatch.live.gateway import coverage, interference
 from skywatch.live.gateway.gateway import GATEWAY, json_response, read_body
@@ -84,18 +86,25 @@ async def route(request: web.Request) -> web.Response:
         events = [
             areas.describe(name, head["time"]) for name in areas.events if areas.going_on(name)
         ]
-        circles = await app[INDEX].ask(
-            lambda history: [_circles(history, operator, each, head["time"]) for each in events]
-        )
+        circles = await app[INDEX].ask(lambda history: _circles(history, events, head["time"]))
         sky = _Sky(events, circles, await coverage.standing_map(app), last_day, head["delayed"])
         return json_response(head | await app[MAPS].call(_checked, fixes, sky, operator))
 
 
-def _circles(history: AlertTables, operator: Operator, event: AreaEvent, now: float) -> Array:
+def _circles(history: AlertTables, events: list[AreaEvent], now: float) -> list[Array]:
+    """Whoever's aircraft were struck, since a route has one answer for every asker."""
+    struck = defaultdict[str | None, list[Spell]](list)
+    for spell in history.spells_since(now - _LATELY_S) if events else ():
+        struck[spell.area_event].append(spell)
+    parts = ([each.area_event, *history.merged_into(each.area_event)] for each in events)
+    spells = (itertools.chain(*(struck[name] for name in names)) for names in parts)
+    return [*map(_with_outliers, events, spells)]
+
+
+def _with_outliers(event: AreaEvent, spells: Iterable[Spell]) -> Array:
     """An event's own circle leaves out its farthest victims, so each of those has one too."""
     whole = event.struck_lat, event.struck_lon, event.struck_radius_km
-    members = history.joined(operator.id, event.area_event, now - _LATELY_S)
-    places = [spell.struck for _, spell in members if spell.struck]
+    places = [spell.struck for spell in spells if spell.struck]
     own = np.reshape([(at.lat, at.lon, (at.radius_km or 0) + _AROUND_KM) for at in places], (-1, 3))
     juts_out = apart_km(own[:, 0], own[:, 1], *whole[:2]) + own[:, 2] > whole[2]
     return np.vstack([whole, own[juts_out]])
