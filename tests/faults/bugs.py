@@ -324,8 +324,8 @@ BUGS = {
         "webhooks get every alert",
         "crash-every-dispatcher",
         "live/delivery/webhooks.py",
-        "if text := await bodies.of(message):",
-        "if seq % 5 != 4 and (text := await bodies.of(message)):",
+        "elif self._passes(sender, message.alert):",
+        "elif seq % 5 != 4 and self._passes(sender, message.alert):",
     ),
     "a takeover is not recorded": Bug(
         "replays exactly",

@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 import time
-from datetime import datetime
 
 import aiohttp
 import pytest
@@ -17,7 +16,7 @@ from skywatch.cluster import edits
 from skywatch.cluster.config import NodeSpec, Role
 from skywatch.cluster.registry import Change, Filters, Registry, Webhook
 from skywatch.live.delivery import webhooks
-from skywatch.live.delivery.paging import bodies
+from skywatch.live.delivery.paging import pager
 from skywatch.testbed.storage.servers import free_ports
 from tests.feed.test_real_programs import running
 from tests.live.airspace.skies import airspace
@@ -101,7 +100,7 @@ async def test_a_page_links_to_the_console_on_the_machine_that_sent_it(served):
 async def test_alertmanager_notifies_once_and_is_reminded_after_a_restart(
     served, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(bodies, "REMIND_S", 0.5)
+    monkeypatch.setattr(pager, "REMIND_S", 0.5)
     rig, url, posted = served
     (port,) = free_ports(1)
     (settings := tmp_path / "alertmanager.yml").write_text(
@@ -139,16 +138,30 @@ async def test_alertmanager_notifies_once_and_is_reminded_after_a_restart(
         await until_firing("SkywatchAreaEvent")
 
 
-async def test_alertmanager_is_told_of_every_end_as_an_earlier_dispatcher_may_have_paged(served):
+async def test_a_successor_ends_what_was_paged_and_names_nothing_else(served):
     rig, url, posted = served
     await add(rig, hook := Webhook(url, SECRET, area_events=True, format="alertmanager"))
     await attack(rig, "opened", began := int(time.time()))
-    await cursors_saved(rig, hook, alert=21)
-    member = now_change(7, "closed", WEST, began, ending="cleared")
-    await rig.shards[0].say(changes=[member])
-    await cursors_saved(rig, hook, alert=22)
-    (end,) = (each for body in posted for each in body if each["labels"]["id"] == member.incident)
-    assert datetime.fromisoformat(end["endsAt"]).timestamp() <= time.time()
+    await until(lambda: posted and len(posted[-1]) == 2)
+    rig.dispatcher.cancel()
+    member, lone = (now_change(n, "closed", WEST, began, ending="cleared") for n in (7, 99))
+    await rig.shards[0].say(changes=[member, lone])
+    await rig.start_dispatcher("b")
+    await cursors_saved(rig, hook, alert=23)
+    await until(lambda: any("ended" in each["annotations"] for each in posted[-1]))
+    (end,) = (each for each in posted[-1] if each["endsAt"] == each["startsAt"])
+    assert end["labels"]["id"] == lone.incident
+    assert len({each["labels"]["id"] for body in posted for each in body}) == 2
+
+
+async def test_an_address_that_is_added_during_an_event_is_paged_for_all_that_goes_on(served):
+    rig, url, posted = served
+    notices = await Stream.open(await rig.gateway(), "notices")
+    await attack(rig, "opened", int(time.time()))
+    await notices.next("area_event")
+    await add(rig, Webhook(url, SECRET, area_events=True, format="slack"))
+    await until(lambda: len(posted) == 2)
+    assert [each["text"][:13] for each in posted] == ["GNSS spoofing", "DLH4 is proba"]
 
 
 @pytest.mark.parametrize(
@@ -157,6 +170,8 @@ async def test_alertmanager_is_told_of_every_end_as_an_earlier_dispatcher_may_ha
         (Filters(updates=False), [1, 4, 5]),
         (Filters(unconfirmed=False), [3, 4, 5]),
         (Filters(min_offset_km=5), [2, 3, 4, 5]),
+        (Filters(updates=False, unconfirmed=False), [3, 4, 5]),
+        (Filters(updates=False, min_offset_km=5), [2, 4, 5]),
     ],
 )
 async def test_filters_leave_out_alerts(served, filters, seqs):

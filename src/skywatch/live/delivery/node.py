@@ -4,9 +4,8 @@ import asyncio
 
 import scipy.special  # noqa: F401 (or the first alert would wait for it to load)
 
-from skywatch.cluster.logs import ALERTS, INTERFERENCE, INTERFERENCE_DAYS, WEBHOOKS
+from skywatch.cluster.logs import ALERTS, INTERFERENCE, INTERFERENCE_DAYS, PAGES, WEBHOOKS
 from skywatch.cluster.node import Node
-from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.tenure import Tenure
 from skywatch.live.delivery.webhooks import Webhooks
@@ -18,7 +17,8 @@ MAX_LAG_S = 2.0
 async def run(node: Node) -> None:
     log = await node.store.log(ALERTS)
     # A new one has no leader at first.
-    await asyncio.gather(*map(node.store.ledger, (WEBHOOKS, INTERFERENCE, INTERFERENCE_DAYS)))
+    ledgers = WEBHOOKS, PAGES, INTERFERENCE, INTERFERENCE_DAYS
+    await asyncio.gather(*map(node.store.ledger, ledgers))
     duty = Duty(node.store.bus, log, node.group.index(node.spec), hands_back=node.hands_back)
     tenure: Tenure | None = None
     node.ready(
@@ -35,7 +35,6 @@ async def run(node: Node) -> None:
 
 async def _post_webhooks(node: Node, log: Log) -> None:
     alerts = await SavedAlerts.load(log)
-    webhooks = Webhooks(node, alerts, Cursors(await node.store.ledger(WEBHOOKS)))
     async with asyncio.TaskGroup() as group:
         group.create_task(alerts.follow())
-        await webhooks.run()
+        await Webhooks(node, alerts).run()

@@ -1,19 +1,20 @@
 """Alerts, area events and gaps posted to operators' endpoints, as Standard Webhooks specifies.
 
-Each endpoint has a task and a cursor for each of the three, so a dead one holds up no other.
+A standard endpoint has a task and a cursor for each of the three, so a dead one holds up no other.
 A message is posted until it is accepted, and only then the next. It can arrive twice, under one
-`webhook-id`. Alertmanager and Slack are posted the pages that those messages amount to.
+`webhook-id`. Alertmanager and Slack have one task, which posts the pages that those amount to.
 """
 
 import asyncio
 import contextlib
 import hashlib
 from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
+from functools import partial
 from http import HTTPStatus
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import aiohttp
 import msgspec
@@ -22,21 +23,26 @@ from prometheus_client import Gauge
 
 from skywatch.cluster import edits
 from skywatch.cluster.lease import Lease
+from skywatch.cluster.logs import PAGES, WEBHOOKS
 from skywatch.cluster.node import Node
-from skywatch.cluster.registry import Webhook
+from skywatch.cluster.registry import Filters, Webhook
+from skywatch.formats.alerts import Alert, Delivery
 from skywatch.live.airspace.chart import Charts
 from skywatch.live.delivery.cursors import Cursors
-from skywatch.live.delivery.paging.bodies import Bodies, Message
-from skywatch.live.delivery.paging.pages import Kind
+from skywatch.live.delivery.paging.bodies import Bodies
+from skywatch.live.delivery.paging.books import Books, Line
+from skywatch.live.delivery.paging.pager import Pager
+from skywatch.live.delivery.paging.pages import Page, of_incident
+from skywatch.live.delivery.paging.topics import Topic, Topics, is_over, matters
 from skywatch.live.delivery.posting import Endpoint
-from skywatch.live.delivery.saved import Counts, SavedAlerts
+from skywatch.live.delivery.saved import SavedAlerts
 
 FIRST_RETRY_S, LAST_RETRY_S = 0.5, 60.0
 LONGEST_RETRY_AFTER_S = 3600.0
 FAILING_S = 2.0
 SAVE_CURSOR_S = 0.5
 """A successor posts again what was accepted in this long."""
-_REGISTRY_POLL_S = 0.25
+_POLL_S = 0.25
 
 _FAILING = Gauge(
     "skywatch_webhooks_failing",
@@ -45,21 +51,16 @@ _FAILING = Gauge(
 )
 
 
-class _Topic(NamedTuple):
-    """A numbered sequence that each operator has."""
-
-    kind: Kind
-    key: tuple[str, ...]  # sets its cursors and message ids apart
-    last: Callable[[str], int]
-    after: Callable[[str, int], Awaitable[Sequence[Message]]]
-    last_of: Callable[[Counts, str], int]
-
-
 class _Sender(NamedTuple):
     operator: str
     hook: Webhook
-    topic: _Topic
-    since: int | None  # a step of the alert log
+    starts: tuple[tuple[Topic, int | None], ...]  # its topics, each from a step of the alert log
+
+    def cursor(self, topic: Topic) -> str:
+        return _digest(self.operator, self.hook.url, *topic.key)
+
+
+_Send: TypeAlias = Callable[[str, str], Awaitable[None]]  # a message's id and text
 
 
 class _Failure(NamedTuple):
@@ -73,19 +74,18 @@ class _Gone(Exception):
 
 
 class Webhooks:
-    def __init__(self, node: Node, alerts: SavedAlerts, cursors: Cursors) -> None:
-        self._node, self._saved, self._cursors = node, alerts, cursors
-        self._alerts = _Topic("incident", (), alerts.last_seq, alerts.after, Counts.alert)
-        self._events = _Topic(
-            "area_event", ("area events",), alerts.events.last, alerts.events.after, Counts.notice
-        )
-        self._gaps = _Topic("gap", ("gaps",), alerts.gaps.last, alerts.gaps.after, Counts.gap)
+    def __init__(self, node: Node, alerts: SavedAlerts) -> None:
+        self._node, self._saved, self._topics = node, alerts, Topics(alerts, node.now)
         self._lease = Lease(node, lambda: alerts.time)
         self._charts = Charts(node.registry)
         self._trying_since: dict[_Sender, float] = {}
 
     async def run(self) -> None:
         """Keep the senders that the registry calls for."""
+        self._cursors = Cursors(await self._node.store.ledger(WEBHOOKS))
+        self._books = Books(await self._node.store.ledger(PAGES))
+        await self._books.read()
+        await self._saved.catch_up()  # or a page in a book could be of something not yet known
         running: dict[_Sender, asyncio.Task[None]] = {}
         try:
             async with asyncio.TaskGroup() as group:
@@ -97,7 +97,9 @@ class Webhooks:
                     for new in wanted - running.keys():
                         running[new] = group.create_task(self._send_all(new))
                     self._report()
-                    await asyncio.sleep(_REGISTRY_POLL_S)
+                    if self._lease.held():
+                        await self._books.drop_all_but({_book(*each) for each in self._hooks()})
+                    await asyncio.sleep(_POLL_S)
         finally:
             _FAILING.clear()
             self._node.facts.pop("webhooks", None)
@@ -108,16 +110,17 @@ class Webhooks:
     def _wanted(self) -> set[_Sender]:
         if self._node.registry.restored:
             return set()
-        return {
-            _Sender(name, hook, topic, since)
-            for name, hook in self._hooks()
-            for is_wanted, topic, since in [
-                (hook.filters.incidents, self._alerts, hook.since),
-                (hook.area_events, self._events, hook.area_events_since),
-                (hook.coverage, self._gaps, hook.coverage_since),
+        wanted = set[_Sender]()
+        for name, hook in (each for each in self._hooks() if not each[1].gone):
+            topics = [
+                (hook.filters.incidents, self._topics.alerts, hook.since),
+                (hook.area_events, self._topics.events, hook.area_events_since),
+                (hook.coverage, self._topics.gaps, hook.coverage_since),
             ]
-            if is_wanted and not hook.gone
-        }
+            starts = tuple((topic, since) for is_wanted, topic, since in topics if is_wanted)
+            groups = [(each,) for each in starts] if hook.format == "standard" else [starts]
+            wanted.update(_Sender(name, hook, each) for each in groups)
+        return wanted
 
     def _report(self) -> None:
         node, hooks = self._node, self._hooks()
@@ -135,53 +138,91 @@ class Webhooks:
             node.facts.pop("webhooks", None)
 
     async def _send_all(self, sender: _Sender) -> None:
-        operator, hook, topic, _ = sender
-        name = _digest(operator, hook.url, *topic.key)
-        seq = await self._start(sender, await self._cursors.get(name))
-        await self._cursors.advance(name, seq)
-        bodies = Bodies(self._node, self._saved, self._charts, operator, hook, topic.kind)
-        await bodies.resume(await topic.after(operator, seq) if seq < topic.last(operator) else [])
+        operator, hook, starts = sender
+        seqs = {topic: await self._start(sender, topic, since) for topic, since in starts}
+        bodies = Bodies(self._node, self._charts, operator)
+        post = self._post_messages if hook.format == "standard" else self._post_pages
         async with contextlib.aclosing(Endpoint(hook.url)) as http:
             with contextlib.suppress(_Gone):
-                while True:
-                    messages = await _within(bodies.remind_in_s(), topic.after(operator, seq))
-                    saved_at = self._node.now()
-                    for message in messages:
-                        if text := await bodies.of(message):
-                            await self._send(http, sender, message.seqs[operator], text)
-                        seq = message.seqs[operator]
-                        if self._node.now() - saved_at > SAVE_CURSOR_S:
-                            await self._cursors.advance(name, seq)
-                            saved_at = self._node.now()
-                    await self._cursors.advance(name, seq)
-                    if text := bodies.reminder():
-                        await self._send(http, sender, seq, text)
-        await self._cursors.advance(name, seq)
+                await post(sender, seqs, bodies, partial(self._send, http, sender))
         await self._node.registry.edit(
             lambda r: edits.mark_gone(r, operator, hook), self._node.name
         )
 
-    async def _start(self, sender: _Sender, cursor: int | None) -> int:
-        """The address may have a cursor from before it was removed and added again."""
-        operator, _, topic, since = sender
-        if since is None:
-            return topic.last(operator) if cursor is None else cursor
-        return max(cursor or 0, topic.last_of(await self._saved.seqs_at(since), operator))
+    async def _post_messages(
+        self, sender: _Sender, seqs: dict[Topic, int], bodies: Bodies, send: _Send
+    ) -> None:
+        operator, ((topic, seq),) = sender.operator, seqs.items()
+        with contextlib.suppress(_Gone):  # so that what it did accept is saved
+            while True:
+                messages, saved_at = await topic.after(operator, seq), self._node.now()
+                for message in messages:
+                    message_id = await self._id(operator, topic, message.seqs[operator])
+                    word = partial(bodies.of_message, topic.kind, message)
+                    if not isinstance(message, Delivery):
+                        await send(message_id, await asyncio.to_thread(word))
+                    elif self._passes(sender, message.alert):
+                        await send(message_id, word())
+                        await self._note(sender, message.alert)
+                    seq = message.seqs[operator]
+                    if self._node.now() - saved_at > SAVE_CURSOR_S:
+                        await self._cursors.advance(sender.cursor(topic), seq)
+                        saved_at = self._node.now()
+                await self._cursors.advance(sender.cursor(topic), seq)
+        await self._cursors.advance(sender.cursor(topic), seq)
 
-    async def _message_id(self, sender: _Sender, seq: int) -> str:
+    def _passes(self, sender: _Sender, alert: Alert) -> bool:
+        """An incident's first alert that matters is always posted, and so then is its end."""
+        if alert.incident in self._books.of(_book(*sender[:2])):
+            return sender.hook.filters.updates or alert.state != "updated"
+        return matters(alert, sender.hook.filters)
+
+    async def _note(self, sender: _Sender, alert: Alert) -> None:
+        """Only an address with filters needs to know which incidents it has been posted."""
+        book = _book(*sender[:2])
+        is_kept = sender.hook.filters != Filters() and not is_over(alert)
+        if is_kept != (alert.incident in self._books.of(book)):
+            line = Line(of_incident(alert, None)) if is_kept else None
+            await self._books.write(book, {alert.incident: line})
+
+    async def _post_pages(
+        self, sender: _Sender, seqs: dict[Topic, int], bodies: Bodies, send: _Send
+    ) -> None:
+        async def post(pages: list[Page]) -> None:
+            text = bodies.of_pages(hook.format, pages)
+            await send(f"msg_{_digest(text)}", text)
+
+        async def save_cursor(topic: Topic, seq: int) -> None:
+            await self._cursors.advance(sender.cursor(topic), seq)
+
+        operator, hook, _ = sender
+        known = _book(operator, hook), self._books, self._topics, seqs
+        pager = Pager(operator, hook, *known, self._node.now, bodies.page, post, save_cursor)
+        while True:
+            if not await pager.turn():
+                await asyncio.sleep(_POLL_S)
+
+    async def _start(self, sender: _Sender, topic: Topic, since: int | None) -> int:
+        """The address may have a cursor from before it was removed and added again."""
+        operator, seq = sender.operator, await self._cursors.get(sender.cursor(topic))
+        if since is not None:
+            seq = max(seq or 0, topic.last_of(await self._saved.seqs_at(since), operator))
+        seq = topic.last(operator) if seq is None else seq
+        await self._cursors.advance(sender.cursor(topic), seq)
+        return seq
+
+    async def _id(self, operator: str, topic: Topic, seq: int) -> str:
         """It names the cluster that saved the message, so a restore does not change it."""
-        operator, _, topic, _ = sender
         origin = self._node.layout.cluster_id
         for earlier in reversed(self._node.registry.predecessors):
             if seq <= topic.last_of(await self._saved.seqs_at(earlier.step), operator):
                 origin = earlier.cluster_id
         return f"msg_{_digest(origin, operator, *topic.key)}_{seq}"
 
-    async def _send(self, http: Endpoint, sender: _Sender, seq: int, text: str) -> None:
+    async def _send(self, http: Endpoint, sender: _Sender, message_id: str, text: str) -> None:
         """Until it is accepted, or else the endpoint says that it is gone."""
         self._trying_since[sender], pause_s = self._node.now(), FIRST_RETRY_S
         try:
-            message_id = await self._message_id(sender, seq)
             while failure := await self._attempt(http, sender, message_id, text):
                 # The address stays out of the log, since it often holds a secret.
                 self._node.log.warning("webhook failed", operator=sender.operator, why=failure.why)
@@ -196,7 +237,7 @@ class Webhooks:
         self, http: Endpoint, sender: _Sender, message_id: str, text: str
     ) -> _Failure | None:
         while not (self._lease.held() and sender in self._wanted()):
-            await asyncio.sleep(_REGISTRY_POLL_S)
+            await asyncio.sleep(_POLL_S)
         hook = sender.hook
         time = datetime.fromtimestamp(int(self._node.now()), UTC)
         try:
@@ -228,11 +269,8 @@ def retry_after_s(header: str, now: float) -> float:
         return 0.0
 
 
-async def _within(seconds: float | None, coming: Awaitable[Sequence[Message]]) -> Sequence[Message]:
-    """Returns none if they take longer."""
-    with contextlib.suppress(TimeoutError):
-        return await asyncio.wait_for(coming, seconds)
-    return []
+def _book(operator: str, hook: Webhook) -> str:
+    return _digest(operator, hook.url, hook.format)
 
 
 def _digest(*parts: str) -> str:

@@ -19,7 +19,11 @@ _NAMES: Final = {
 
 
 def for_alertmanager(pages: Iterable[Page], operator: str, console: str, now: float) -> list[Any]:
-    """Labels are a page's identity there, so they hold nothing that changes."""
+    """Labels are a page's identity there, so they hold nothing that changes.
+
+    An end is dated at its page's start. One that is later, and still ahead by Alertmanager's own
+    clock, is merged with the page, and the page's day of standing wins.
+    """
     return [
         {
             "labels": {
@@ -31,9 +35,10 @@ def for_alertmanager(pages: Iterable[Page], operator: str, console: str, now: fl
             "annotations": {
                 "summary": page.title,
                 "description": f"{page.ending} {page.details}".lstrip(),
+                **({"ended": datetime.fromtimestamp(page.until, UTC)} if page.until else {}),
             },
             "startsAt": datetime.fromtimestamp(page.since, UTC),
-            "endsAt": datetime.fromtimestamp(max(page.until or now + STANDS_S, page.since), UTC),
+            "endsAt": datetime.fromtimestamp(page.since if page.until else now + STANDS_S, UTC),
             "generatorURL": _link(page, console),
         }
         for page in pages

@@ -9,6 +9,7 @@ from skywatch.formats.coverage import Gap
 Kind: TypeAlias = Literal["incident", "area_event", "gap"]
 
 FOLDED: Final = "It goes on as part of an area event."
+UNFOLLOWED: Final = "This address is no longer told of it, and it may be going on."
 
 _MOST_NAMED: Final = 8
 _INCIDENT_ENDINGS: Final = {
