@@ -306,7 +306,6 @@ def test_a_tick_that_takes_the_last_of_a_backlog_is_partial_though_no_other_was(
 def lagging_where_two_may_fail(silent, draining):
     """Of three logs, each in its own data centre, once the silent ones have been so for 20 s."""
     pacer = Pacer(0.0, dict.fromkeys(range(3), Consumed()))
-    pacer.survives = 2
     for number in range(1, 100):
         clock = number / 5
         for ingest in {0, 1, 2} - silent:
@@ -323,6 +322,5 @@ def test_backlogs_in_two_data_centres_make_verdicts_overdue(silent, draining, la
     assert lagging_where_two_may_fail(silent, draining) == lagging
 
 
-@pytest.mark.xfail(reason="two-silent-nodes-only-partial", strict=True, raises=AssertionError)
 def test_and_so_do_two_nodes_that_have_yet_to_come_back():
     assert lagging_where_two_may_fail({0, 2}, set()) == 2

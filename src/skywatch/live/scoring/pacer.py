@@ -72,8 +72,7 @@ class TickInput(NamedTuple):
     consumed: dict[int, Consumed]
     slices: list[Slice]  # by ingest node, then by number
     lagging: int
-    """How many failure domains have logs that are far behind, or have a backlog. It is at most one
-    while those logs are only silent, and the cluster is built to do without their machines."""
+    """How many failure domains have logs that are far behind, or have a backlog."""
 
 
 @dataclass
@@ -133,8 +132,6 @@ class Pacer:
     def __init__(self, now: float, consumed: Mapping[int, Consumed]) -> None:
         self.now = now
         self.domains: Mapping[int, str] = {}  # by ingest node; one left out is on its own
-        self.machines: Mapping[int, str] = {}  # the same
-        self.survives = 1  # so many machines' failures count as one data centre's
         self._busy_at = -math.inf  # the uptime of the last step at which any log was ahead
         self._holding_up: list[_Log] = []  # the logs that let that step go no further
         self._spending = 1.0  # of their patience, each second
@@ -253,10 +250,7 @@ class Pacer:
         overdue = now - STRIDE_S - BEHIND_S  # a restarted node may give all that it held at once
         draining = {ingest for ingest, log in drafts.items() if log.backlog or log.oldest < overdue}
         behind = draining | {ingest for ingest, log in drafts.items() if log.is_behind(expected)}
-        is_survived = len({self.machines.get(i, i) for i in behind}) <= self.survives
-        most = 1 if is_survived and not draining else len(behind)
-        lagging = min(most, len({self.domains.get(i, i) for i in behind}))
-        return TickInput(now, consumed, slices, lagging)
+        return TickInput(now, consumed, slices, len({self.domains.get(i, i) for i in behind}))
 
     def _count_patience(self, clock: float, uptime_s: float) -> None:
         """It is given as the shard resumes, spent by holding it up, and ends once on time."""

@@ -225,10 +225,8 @@ class Scorer:
 
 def _follow_layout(inputs: Inputs, layout: Layout) -> None:
     pacer, domains = inputs.pacer, layout.domains
-    pacer.machines = {node.index: node.machine for node in layout.with_role(Role.INGEST)}
-    pacer.domains = {index: domains[machine] for index, machine in pacer.machines.items()}
-    pacer.survives = layout.survives
-    inputs.include(pacer.machines)
+    pacer.domains = {node.index: domains[node.machine] for node in layout.with_role(Role.INGEST)}
+    inputs.include(pacer.domains)
 
 
 def _count(verdicts: Array) -> None:
