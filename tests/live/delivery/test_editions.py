@@ -24,7 +24,7 @@ def as_the_last_release_saves(data):
     name, _, body = data.partition(b"\n")
     step = msgspec.msgpack.decode(body)
     del step["spells"], step["events"]
-    for field in ("area_events", "spells", "pruned") if step["state"] else ():
+    for field in ("area_events", "spells", "thinned") if step["state"] else ():
         del step["state"][field]
     return name + b"\n" + msgspec.msgpack.encode(step)
 

@@ -8,6 +8,7 @@ Its invariants:
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from operator import attrgetter
 
 import msgspec
 from msgspec.structs import replace
@@ -26,6 +27,9 @@ REMEMBER_CLOSED_S = 600.0
 """A late revision may still name a closed incident, to an operator who has not heard of it."""
 REMEMBER_MEMBERS_S = 1800.0
 """An area event's area is that of its spells which go on, or ended no longer ago than this."""
+LATELY_S = 15.0
+"""An aircraft's older spells still count for this long after their end, so as to find an event."""
+_THIN_S = 10
 
 
 class Incident(Story, kw_only=True):
@@ -43,7 +47,7 @@ class Dispatcher(msgspec.Struct):
     gaps: Gaps = msgspec.field(default_factory=Gaps)
     spells: dict[str, Spell] = {}  # by key, as saved
     warnings: Warnings = msgspec.field(default_factory=Warnings)
-    pruned: int = 0  # the minute in which old spells were last dropped
+    thinned: float = 0.0  # when old spells were last dropped
 
     def number_above(self, floor: int) -> None:
         self.floor = self.areas.floor = floor
@@ -84,14 +88,30 @@ class Dispatcher(msgspec.Struct):
         for spell in spells:
             key = spell.key
             self.spells[key] = spell.after(self.spells[key]) if key in self.spells else spell
-        if (minute := int(time // 60)) > self.pruned:
-            self.spells = {key: each for key, each in self.spells.items() if self.keeps(each, time)}
-            self.pruned = minute
+        if (thinned := time // _THIN_S * _THIN_S) > self.thinned:
+            spent = self.spent(self.spells, time)
+            self.spells = {key: each for key, each in self.spells.items() if key not in spent}
+            self.thinned = thinned
 
-    def keeps(self, spell: Spell, now: float) -> bool:
-        """Whether a spell may still go on, join an area event, or say where one is."""
-        kept_s = REMEMBER_MEMBERS_S if self.areas.going_on(spell.area_event) else REMEMBER_CLOSED_S
-        return not spell.ending or spell.incident in self.open or spell.last_seen > now - kept_s
+    def spent(self, spells: Mapping[str, Spell], now: float) -> set[str]:
+        """Returns the keys of those that no area event needs any more.
+
+        A source that pulses gives each victim a spell every few seconds. The first says where it
+        was struck and the newest says how it fares, so the work on events follows the number of
+        aircraft, and not that of their spells.
+        """
+        spent, firsts, newest = set(), dict[object, Spell](), dict[object, Spell]()
+        for spell in sorted(spells.values(), key=attrgetter("since")):
+            is_member = self.areas.going_on(spell.area_event)
+            kept_s = REMEMBER_MEMBERS_S if is_member else REMEMBER_CLOSED_S
+            if not spell.ending or spell.incident in self.open or spell.last_seen > now - kept_s:
+                firsts.setdefault(own := (spell.aircraft, spell.effect, spell.area_event), spell)
+                newest[own] = spell
+        needed = {id(spell) for each in (firsts, newest) for spell in each.values()}
+        for key, spell in spells.items():
+            if spell.ending and spell.last_seen <= now - LATELY_S and id(spell) not in needed:
+                spent.add(key)
+        return spent
 
     def apply(self, delivery: Delivery) -> None:
         """Take in a delivery that this dispatcher or an earlier one made."""

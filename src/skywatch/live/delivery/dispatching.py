@@ -64,7 +64,8 @@ class Dispatching:
         if self._now + judged < self._looked + 2 * LOOK_EVERY_S:
             return
         self._looked = self._now + judged
-        self.spells.review(judged, lambda spell: self.state.keeps(spell, judged))
+        self.spells.review(judged, self.state.spent)
+        self._traffic.forget_old(max(judged, self._now - STALLED_S))
         if self.spells.followed or any(map(self.state.areas.going_on, self.state.areas.events)):
             with self._guard():
                 self.watch.group(scene := self._scene(), self._now)
@@ -128,7 +129,7 @@ class Dispatching:
 
     def _scene(self) -> Scene:
         judged = max(self._judged, self._now - STALLED_S)
-        census, is_counted = self._traffic.census(judged), self._traffic.has_counted_all(self._now)
+        census, is_counted = self._traffic.census(), self._traffic.has_counted_all(self._now)
         return Scene([*self.spells.followed.values()], census, judged, is_counted)
 
     def _event_of(self, alert: Alert) -> str | None:

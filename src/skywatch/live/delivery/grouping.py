@@ -231,6 +231,15 @@ def explained(scene: Scene, source: Source, rows: Array, are_due: Array) -> Arra
     return np.asarray(rows[is_own])
 
 
+def neighbours(sources: list[Source]) -> list[tuple[Source, Source]]:
+    """Returns the pairs whose areas may adjoin, in the order of `sources`."""
+    areas = [each.area for each in sources]
+    middles = np.reshape([each.middle for each in areas], (-1, 3))
+    within_km = 2 * max((each.fringe_km for each in areas), default=0.0)
+    pairs = scipy.spatial.KDTree(middles).query_pairs(within_km) if len(areas) > 1 else ()
+    return [(sources[one], sources[other]) for one, other in sorted(pairs)]
+
+
 def are_one(scene: Scene, one: Source, other: Source) -> bool:
     """Whether two events have grown together. Empty sky between them shows nothing."""
     area, members = other.area, np.append(one.members, other.members)

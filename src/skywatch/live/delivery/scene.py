@@ -1,6 +1,7 @@
 """The spells and the spared traffic at one moment, as columns. Places are `points`."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Final
@@ -43,7 +44,11 @@ class Scene:
         stands_s = np.where(self.is_spoofed, UNHEARD_S, QUIET_S)
         self.is_open = np.array([not each.ending for each in spells], bool)
         self.goes_on = self.is_open & (self.last_seen >= judged - stands_s)
-        self.events = np.array([each.area_event or "" for each in spells], object)
+        self.is_free = np.array([not each.area_event for each in spells], bool)
+        rows = defaultdict[str | None, list[int]](list)
+        for row, spell in enumerate(spells):
+            rows[spell.area_event].append(row)
+        self._members = {name: np.array(own) for name, own in rows.items() if name}
 
     def narrowed(self, rows: Array, newer: Sequence[Followed]) -> "Scene":
         """Returns a scene of only these rows, and then these newer spells."""
@@ -52,13 +57,18 @@ class Scene:
         scene.lone_spoofs_per_hour = self.lone_spoofs_per_hour
         return scene
 
-    @property
-    def is_free(self) -> Array:
-        """Whether each is in no event. That changes as spells join."""
-        return np.asarray(self.events == "")
-
     def members(self, name: str) -> Array:
-        return np.flatnonzero(self.events == name)
+        return self._members.get(name, np.zeros(0, int))
+
+    def label(self, rows: Array, name: str) -> None:
+        """Put these spells into this event."""
+        for old in filter(None, {self.spells[row].area_event for row in rows.tolist()}):
+            self._members[old] = np.setdiff1d(self.members(old), rows)
+        self._members[name] = np.union1d(self.members(name), rows)
+        self.is_free = self.is_free.copy()  # callers may hold the old one
+        self.is_free[rows] = False
+        for row in rows.tolist():
+            self.spells[row].area_event = name
 
     @cached_property
     def is_news(self) -> Array:

@@ -146,16 +146,19 @@ class Spells:
             and (last.radius_km or 0.0) <= _VAGUEST_KM
         }
 
-    def review(self, judged: float, is_kept: Callable[[Spell], bool]) -> None:
+    def review(
+        self, judged: float, spent_of: Callable[[dict[str, Spell], float], set[str]]
+    ) -> None:
         """End those that have gone unheard by `judged`, and forget old ones."""
         self._stretches.forget_old(judged)
+        spent = spent_of({key: each.spell for key, each in self.followed.items()}, judged)
         for key, each in [*self.followed.items()]:
             spell, is_news = each.spell, each.learned > judged - UNHEARD_S
             if not spell.ending and (
                 each.heard_at < judged - UNHEARD_S or spell.has_lapsed(judged)
             ):
                 spell.ending = "unheard"
-            elif spell.ending and not (is_kept(spell) or is_news or _is_due(each, judged)):
+            elif key in spent and not (is_news or _is_due(each, judged)):
                 name = int(spell.aircraft, 16), spell.effect
                 del self.followed[key], self._by_aircraft[name][key]
                 if not self._by_aircraft[name]:

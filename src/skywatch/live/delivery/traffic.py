@@ -68,11 +68,13 @@ class Traffic:
         self._began = min(self._began, now)
         return now >= self._began + COUNTED_S
 
-    def census(self, judged: float) -> Census:
+    def forget_old(self, judged: float) -> None:
         # Those with a fix must lapse last, or receivers that fall silent would leave only the rest.
         while self._counts and self._counts[0][0] < judged - STANDS_S - COUNTED_S:
             self._counts.popleft()
             self._census = None
+
+    def census(self) -> Census:
         self._census = self._census or Census([*self._counts])
         return self._census
 

@@ -1,7 +1,7 @@
 """Opens area events, gives them their spells, keeps them up to date, and ends them."""
 
-import itertools
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -13,6 +13,7 @@ from skywatch.base.jit import Array
 from skywatch.formats.alerts import AreaEvent, EventNews, Extent, Notice
 from skywatch.formats.spells import Spell
 from skywatch.live.delivery import grouping
+from skywatch.live.delivery.area_events import Event
 from skywatch.live.delivery.crossings import Crossings
 from skywatch.live.delivery.crowds import BURST_S
 from skywatch.live.delivery.dispatch import Dispatcher
@@ -49,10 +50,12 @@ class Watch:
     def group(self, scene: Scene, now: float) -> None:
         """Crowds come first, or a known event would take a new one's spells singly."""
         self._scene = scene
-        promised = np.array([each.promised or "" for each in scene.followed], object)
+        promised = defaultdict[str | None, list[int]](list)
+        for row in np.flatnonzero(scene.is_free).tolist():
+            promised[scene.followed[row].promised].append(row)
         for source in self._sources(scene):
-            if (is_own := (promised == source.name) & scene.is_free).any():
-                self._join(scene, source, np.flatnonzero(is_own), now)
+            if source.name in promised:
+                self._join(scene, source, np.array(promised[source.name]), now)
         due = self._due(scene, now)
         for seed in due[:_SEEDS].tolist():
             self._try_crowd(scene, seed, now)
@@ -74,8 +77,9 @@ class Watch:
     def review(self, scene: Scene, now: float, judged: float) -> None:
         """Every shard has judged what was sent by `judged`."""
         self._merge(scene, now)
+        is_held = self._held(scene)
         for source in self._sources(scene):
-            self._read(scene, self._with_strays(scene, source, now), now)
+            self._read(scene, self._with_strays(scene, source, now), is_held, now)
             name = source.name
             if (event := self._areas.events[name]).is_over(judged, self._is_cleared(scene, source)):
                 self._end(name, now)
@@ -83,8 +87,9 @@ class Watch:
                 self.notices += self._areas.announce(name, now)
 
     def end_all(self, scene: Scene, now: float) -> None:
+        is_held = self._held(scene)
         for source in self._sources(scene):
-            self._read(scene, source, now, is_last=True)
+            self._read(scene, source, is_held, now, is_last=True)
             self._end(source.name, now)
 
     def place_source(self, name: str, fit: Fit) -> None:
@@ -102,15 +107,20 @@ class Watch:
         events = self._areas.events.items()
         return [Source(each.news, scene.members(name)) for name, each in events if not each.ended]
 
+    def _held(self, scene: Scene) -> Array:
+        """Masks the present victims of the sources that are plainly on."""
+        is_held = np.zeros(len(scene.spells), bool)
+        for source in self._sources(scene):
+            is_held[source.members] = source.is_on(scene)
+        return np.asarray(is_held & scene.goes_on)
+
     def _ended(self) -> list[Source]:
         events = (each for each in self._areas.events.values() if not each.summary.merged_into)
         return [Source(each.news, np.zeros(0, int)) for each in events if each.ended]
 
     def _label(self, scene: Scene, rows: Array, name: str) -> None:
-        scene.events[rows] = name
-        for row in rows.tolist():
-            scene.spells[row].area_event = name
-            self.joined.append(scene.spells[row])
+        scene.label(rows, name)
+        self.joined += (scene.spells[row] for row in rows.tolist())
 
     def _due(self, scene: Scene, now: float) -> Array:
         """Spells in no event, most urgent first. Each has its turn less often as it grows old."""
@@ -143,8 +153,11 @@ class Watch:
             rows, doubts = grouping.candidates(scene, source, scene.is_free, now)
             for row, doubt in zip(rows.tolist(), doubts.tolist(), strict=True):
                 likeliest[row] = min(likeliest.get(row, (math.inf, 0)), (doubt, number))
-        for number, source in enumerate(sources):
-            rows = np.array([row for row, (_, own) in likeliest.items() if own == number], int)
+        chosen = defaultdict[int, list[int]](list)
+        for row, (_, number) in likeliest.items():
+            chosen[number].append(row)
+        for number in sorted(chosen):
+            source, rows = sources[number], np.array(chosen[number])
             if len(rows := grouping.explained(scene, source, rows, np.isin(rows, due))):
                 self._join(scene, source, rows, now)
 
@@ -217,7 +230,7 @@ class Watch:
         sources = [each for each in self._sources(scene) if scene.goes_on[each.members].any()]
         sources = [each for each in sources if not each.news.calm]
         sources.sort(key=lambda each: events[each.name].told is None)
-        for heir, source in itertools.combinations(sources, 2):
+        for heir, source in grouping.neighbours(sources):
             if grouping.are_one(scene, heir, source):
                 self._join(scene, heir, source.members, now, heir_of=source.name)
                 self._tell(source.news, {"merged_into": heir.name})
@@ -249,14 +262,15 @@ class Watch:
         kept = frozenset(filter(self._story, news.strays.union(strays)))
         return source._replace(news=self._tell(replace(news, strays=kept), {}))
 
-    def _read(self, scene: Scene, source: Source, now: float, is_last: bool = False) -> None:
+    def _read(
+        self, scene: Scene, source: Source, is_held: Array, now: float, is_last: bool = False
+    ) -> None:
         """Bring an event up to date. If only its time has moved on, that is saved seldom."""
         news, summary, members = source.news, source.news.summary, source.members
         if (name := summary.area_event) not in self._crossings:
             self._crossings[name] = Crossings(self._recovered)
-        others = [e.members for e in self._sources(scene) if e.name != name and e.is_on(scene)]
-        held = np.concatenate([members[:0], *others])
-        reading = self._crossings[name].read(scene, source, held[scene.goes_on[held]])
+        (is_others := is_held.copy())[members] = False
+        reading = self._crossings[name].read(scene, source, np.flatnonzero(is_others))
         until = summary.spoofed_until
         spells = [scene.spells[row] for row in members.tolist()]
         self.outlooks.take(scene, source)
@@ -303,7 +317,7 @@ class Watch:
         event = self._areas.events[news.summary.area_event]
         new = {each: sorted(own - event.aircraft.get(each, set())) for each, own in gained.items()}
         if gained:
-            changes = changes | _counts(event.aircraft, gained)
+            changes = changes | _counts(event, new)
         news = replace(news, summary=replace(news.summary, **changes), gained=new)
         if news != event.news:
             self._areas.take(news)
@@ -315,15 +329,17 @@ def _placed(area: grouping.Area) -> dict[str, float]:
     return {f"struck_{name}": value for name, value in area._asdict().items()}
 
 
-def _counts(*parts: Mapping[str, set[str]]) -> dict[str, Any]:
-    spoofed, no_fix, degraded = (
-        set[str]().union(*(part.get(effect, ()) for part in parts))
-        for effect in ("spoofed", "no_fix", "degraded")
-    )
+def _counts(event: Event, new: Mapping[str, list[str]]) -> dict[str, Any]:
+    """An event of many days has had many aircraft, so only the new ones are looked at."""
+    known, effects = event.aircraft, ("spoofed", "no_fix", "degraded")
+    spoofed, no_fix, degraded = (len(known.get(e, ())) + len(new.get(e, ())) for e in effects)
+    strangers = set[str]().union(*new.values())
+    for own in known.values():
+        strangers -= strangers & own
     return {
-        "aircraft_count": len(spoofed | no_fix | degraded),
-        "spoofed_count": len(spoofed),
-        "no_fix_count": len(no_fix),
-        "degraded_count": len(degraded),
+        "aircraft_count": (event.summary.aircraft_count or 0) + len(strangers),
+        "spoofed_count": spoofed,
+        "no_fix_count": no_fix,
+        "degraded_count": degraded,
         "kind": "jamming" if no_fix or not spoofed else "spoofing",
     }
