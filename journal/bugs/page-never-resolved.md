@@ -8,4 +8,6 @@ took it never to have been paged, and sent no end. The page stood until its own 
 **Cure.** Alertmanager is told of every end, whether or not a page is known to stand. It ignores the end of what it never had. That costs one request for each member of an event. Saving the pages would cost a write for each, and add a second record that can disagree.
 Slack gets no such end, since it would show it.
 
-**Test.** `test_alertmanager_is_told_of_every_end_as_an_earlier_dispatcher_may_have_paged` in tests/live/delivery/test_paging.py.
+That cure [notified people needlessly](needless-ends-notify.md), so the pages are now [saved](../paging.md) after all.
+
+**Test.** `test_a_successor_ends_what_was_paged_and_names_nothing_else` in tests/live/delivery/test_paging.py.

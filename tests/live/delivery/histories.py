@@ -41,28 +41,33 @@ class Spoof:
 class History:
     """Times are seconds from `start`, of which each lasts `second`. It stands in for `Topics`."""
 
-    def __init__(self, random, operator, start, second=1.0):
+    def __init__(self, operator, start, second=1.0):
         self.operator, self._start, self._second = operator, start, second
         self.spans, self.spoofs, self._coming = {}, {}, []
-        for n in range(random.randint(0, 3)):
-            opens = random.uniform(0, 500)
-            self._event(name := f"area-{n}", opens, ends := opens + random.uniform(30, 300))
-            for _ in range(random.randint(3, 12)):
-                self._spoof(random, random.uniform(opens - 5, ends - 20), name)
-            for _ in range(random.randint(0, 2)):  # alone at first
-                self._spoof(random, opens - random.uniform(20, 60), name)
-        for _ in range(random.randint(0, 6)):
-            self._spoof(random, random.uniform(0, 700), None)
-        for n in range(random.randint(0, 2)):
-            self._gap(f"gap-{n}", opens := random.uniform(0, 600), opens + random.uniform(5, 200))
-        self._coming.sort(key=lambda each: each.issued, reverse=True)
         self._latest, self._told = {}, {kind: [] for kind in _MESSAGES}
         self.alerts, self.events, self.gaps = map(self._topic, _MESSAGES)
+
+    def fill(self, random):
+        for n in range(random.randint(0, 3)):
+            opens = random.uniform(0, 500)
+            self.add_event(name := f"area-{n}", opens, ends := opens + random.uniform(30, 300))
+            for _ in range(random.randint(3, 12)):
+                self.add_spoof(random, random.uniform(opens - 5, ends - 20), name)
+            for _ in range(random.randint(0, 2)):  # alone at first
+                self.add_spoof(random, opens - random.uniform(20, 60), name)
+        for _ in range(random.randint(0, 6)):
+            self.add_spoof(random, random.uniform(0, 700), None)
+        for n in range(random.randint(0, 2)):
+            self.add_gap(
+                f"gap-{n}", opens := random.uniform(0, 600), opens + random.uniform(5, 200)
+            )
+        return self
 
     def at(self, seconds):
         return self._start + seconds * self._second
 
     def run_to(self, seconds):
+        self._coming.sort(key=lambda each: each.issued, reverse=True)
         while self._coming and self._coming[-1].issued <= self.at(seconds):
             subject = self._coming.pop()
             self._latest[id_of(subject)], told = subject, self._told[type(subject)]
@@ -110,7 +115,7 @@ class History:
 
         return Topic(kind.__name__, (), lambda _: len(told), after, None, going_on)
 
-    def _event(self, name, opens, ends):
+    def add_event(self, name, opens, ends):
         self.spans[name] = opens, ends
         place = {"struck_lat": 50.0, "struck_lon": 5.0, "struck_radius_km": 90.0}
         times = {"spoofed_from": self.at(opens - 5), "spoofed_until": self.at(opens)}
@@ -120,7 +125,7 @@ class History:
             event(state="ended", issued=self.at(ends)),
         )
 
-    def _gap(self, name, opens, ends):
+    def add_gap(self, name, opens, ends):
         self.spans[name] = opens, ends
         place = {"lat": 50.0, "lon": 5.0, "radius_km": 50.0, "area_km2": 900.0, "below_ft": None}
         gap = Gap(
@@ -133,12 +138,13 @@ class History:
         )
         self._coming += gap, replace(gap, state="ended", issued=self.at(ends), ending="restored")
 
-    def _spoof(self, random, opens, event):
+    def add_spoof(self, random, opens, event, joins=None, closes=None):
         """Some close as they open, as when a backlog shows them. Some outlast their event."""
         first = Alert.of(change(len(self.spoofs) + 1, "opened", WEST), None)
-        closes = opens + random.choice([0.01, random.uniform(30, 190)])
+        closes = closes or opens + random.choice([0.01, random.uniform(30, 190)])
         confirmed, far = (opens + random.choice([0, random.uniform(0, 100)]) for _ in "cf")
-        joins = max(opens, self.spans[event][0] - 3) if event else math.inf
+        if joins is None:
+            joins = max(opens, self.spans[event][0] - 3) if event else math.inf
         last_false = max(opens, closes - 30)
         facts = opens, closes, last_false, confirmed, far, event, joins, random.random() < 0.1
         self.spoofs[first.incident] = Spoof(first.incident, *facts)

@@ -15,6 +15,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from skywatch.cluster.registry import Webhook
 from skywatch.live.delivery.paging import books, formats, pager
 from skywatch.live.delivery.paging.books import Books, Line
 from skywatch.live.delivery.paging.pages import Page
@@ -33,7 +34,10 @@ class Run:
 
     def __init__(self, seed, form):
         self.random = random = Random(seed)
-        self.history, self.hook = History(random, "west", 1_800_000_000), random_hook(random, form)
+        self.history, self.hook = (
+            History("west", 1_800_000_000).fill(random),
+            random_hook(random, form),
+        )
         self.added = self.seconds = self.troubled = random.choice([-100, random.uniform(0, 500)])
         self.outage_odds, self.crash_odds = random.choice([0, 0.15]), random.choice([0, 0.15])
         self.standing, self.changes, self.needed = set(), Counter(), defaultdict(int)
@@ -109,6 +113,23 @@ async def test_each_thing_that_needs_a_person_gets_one_page_and_one_end(seed, fo
         assert all(run.changes[name, False] == run.changes[name, True] == 1 for name in once)
 
 
+async def test_a_victim_that_flies_in_waits_for_the_notice_of_its_event():
+    history, posted = History("west", 1_800_000_000), []
+    history.add_event("area-0", 100, 500)
+    history.add_spoof(Random(0), 0, "area-0", joins=0, closes=400)
+    hook = Webhook("", "", area_events=True, format="slack")
+
+    async def post(pages):
+        posted.extend(page.kind for page in pages)
+
+    ledger = await World(0).store("a").ledger("pages")
+    sender = await pagers(history, hook, ledger, lambda: history.at(100 + seconds), post)()
+    for seconds in range(20):
+        history.run_to(99 + seconds)
+        await sender.turn()
+    assert posted == ["area_event"]
+
+
 @pytest.mark.skipif(not ALERTMANAGER, reason="prometheus-alertmanager is not installed")
 async def test_a_real_alertmanager_ends_up_with_those_pages_and_notifies_only_of_news(
     tmp_path, monkeypatch
@@ -128,7 +149,7 @@ async def test_a_real_alertmanager_ends_up_with_those_pages_and_notifies_only_of
     async def follow(seed, http):
         random, name, began = Random(seed), f"op{seed}", time.time()
         skew_s, stops = random.choice([-30, 0, 0.02, 1, 3]), random.uniform(300, LENGTH_S)
-        history = History(random, name, began + skew_s, second=0.01)
+        history = History(name, began + skew_s, second=0.01).fill(random)
         hook, sent, changes = random_hook(random, "alertmanager"), {}, []
 
         def now():
