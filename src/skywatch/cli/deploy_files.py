@@ -1,3 +1,4 @@
+import os
 import sys
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import skywatch
 from skywatch.cli._paths import FOLDER
 
 _FILES = Path(skywatch.__file__).with_name("deploy")
-_USUAL_PROGRAM = "/opt/skywatch/bin/skywatch"
+_USUAL_HOME = "/opt/skywatch"
 
 
 @click.command()
@@ -17,11 +18,7 @@ def command(out: Path) -> None:
 
     The unit starts this installation. A file that you have changed there is not replaced.
     """
-    program = Path(sys.executable).with_name("skywatch")
-    texts = {
-        out / each.name: each.read_text().replace(_USUAL_PROGRAM, f'"{program}"')
-        for each in sorted(_FILES.iterdir())
-    }
+    texts = {out / each.name: _for_here(each.read_text()) for each in sorted(_FILES.iterdir())}
     if changed := [
         str(path) for path in texts if path.exists() and path.read_text() != texts[path]
     ]:
@@ -30,3 +27,12 @@ def command(out: Path) -> None:
     for path, text in texts.items():
         path.write_text(text)
         click.echo(path)
+
+
+def _for_here(text: str) -> str:
+    """The unit hides every home folder, so it must be given back what it runs from."""
+    folders = {sys.prefix, os.path.realpath(sys.base_prefix), sys.base_prefix, _FILES.parents[1]}
+    program = Path(sys.executable).with_name("skywatch")
+    bound = " ".join(sorted({f'"{each}"' for each in folders}))
+    text = text.replace(f"{_USUAL_HOME}/bin/skywatch", f'"{program}"')
+    return text.replace(f"BindReadOnlyPaths={_USUAL_HOME}", f"BindReadOnlyPaths={bound}")

@@ -23,6 +23,7 @@ COARSEST_RESOLUTION_KM: Final = 100.0
 TokenRole: TypeAlias = Literal["read", "mark", "deliver"]
 WebhookFormat: TypeAlias = Literal["standard", "alertmanager", "slack"]
 AirspaceKind: TypeAlias = Literal["fir", "sector", "route"]
+TOKEN_ACTOR: Final = "token "  # begins the audit log's name for whoever used one
 TOKEN_ROLES: Final[tuple[TokenRole, ...]] = get_args(TokenRole)
 
 
@@ -176,7 +177,7 @@ class Token(msgspec.Struct, frozen=True):
 
     @property
     def actor(self) -> str:
-        return f"token {self.id} ({self.name})" if self.name else f"token {self.id}"
+        return TOKEN_ACTOR + (f"{self.id} ({self.name})" if self.name else self.id)
 
     @property
     def cursor(self) -> str:
@@ -284,6 +285,7 @@ class Registry:
         self.invitations: dict[bytes, Invitation] = {}
         self.airspace: dict[str, list[Airspace]] = {}  # by key; a change makes a new dict
         self.newest_rows: dict[str, int] = {}  # by receiver's id
+        self.keyed_rows: dict[str, int] = {}  # the newest when its owner's key was made or restored
         self.settings = Settings()
         self.retention_set = 0.0  # when an administrator last set or shortened it
         self.layout: Layout | None = None
@@ -404,7 +406,10 @@ class Registry:
                 self.revocations.append(self._in_force[way])
 
     def _set_owner(self, receiver_id: str, owner: Owner) -> None:
-        self._owned.pop(self.owners.get(receiver_id, owner).key_digest or b"", None)
+        former_key = self.owners.get(receiver_id, Owner()).key_digest
+        self._owned.pop(former_key or b"", None)
+        if owner.key_digest != former_key:
+            self.keyed_rows[receiver_id] = self.newest_rows.get(receiver_id, 0)
         self.owners[receiver_id] = owner
         if owner.key_digest:
             self._owned[owner.key_digest] = receiver_id

@@ -77,10 +77,26 @@ def test_a_session_token_is_sent(store, monkeypatch):
     assert seen == ["third/part="]
 
 
-def test_a_store_that_asks_to_slow_down_is_waited_for(store, monkeypatch):
+@pytest.mark.parametrize(
+    "refusal",
+    [
+        (503, b"<Code>SlowDown</Code>"),
+        (503, b"<Code>ServiceUnavailable</Code>"),
+        (500, b"<Code>InternalError</Code>"),
+        (400, b"<Code>RequestTimeout</Code>"),
+        None,  # it hangs up
+    ],
+)
+def test_a_passing_fault_of_the_store_is_waited_out(store, monkeypatch, refusal):
     monkeypatch.setattr(s3, "BUSY_PAUSES_S", [0] * 5)
-    refusals = [(503, b"<Code>SlowDown</Code>")] * 4
-    store.quirk = lambda request: refusals.pop() if refusals else None
+    refusals = [refusal] * 4
+
+    def refuse(request):
+        if refusals and not refusal:
+            request.connection.shutdown(socket.SHUT_RDWR)
+        return (refusals.pop() or (500, b"unsent")) if refusals else None
+
+    store.quirk = refuse
     objects_in(store).put("a", b"data")
     assert store.objects
 

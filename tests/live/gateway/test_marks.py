@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.client import Client
+from skywatch.cluster.audit.ledger import Record
 from skywatch.live.delivery import saved, watch
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.marks import Made, Marks
@@ -119,6 +120,8 @@ async def test_a_note_alone_changes_no_mark_and_takes_none_over(rig):
     assert await shown(api, "mark", "marked_by", "marked") == marked
     assert marked[:2] == ("dismissed", "anna")
     assert await shown(api, "note", "noted_by") == ("Why?", "ben")
+    restored = Record(1.0, "root@desk", "webhook.set", "west", ["pager.example"])
+    await api.gateway.app[GATEWAY].audit.add(restored)  # as a restore copies the registry's
     records = (await api.ask("get", "/v1/audit"))["records"]
     assert [each["action"] for each in records] == ["mark.noted", "mark.dismissed", "mark.noted"]
     await say(rig, api, replace(opened, state="updated", renewed=time.time()))

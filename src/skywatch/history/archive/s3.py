@@ -23,7 +23,11 @@ PATIENCE_S: Final = (60, 240, 960, 3840)
 BUSY_PAUSES_S: Final = (1, 2, 4, 8, 16)
 
 _REQUEST: Final = re.compile(r".*Error performing [A-Z]+ (https?://[^/]+)\S* in .*? - (.*)")
-_BUSY: Final = re.compile(r"status code: 429|SlowDown")
+_PASSING: Final = re.compile(
+    r"status code: (429|50[0234])|SlowDown|RequestTimeout"
+    r"|IncompleteMessage|ConnectionReset|BrokenPipe"
+)
+"""The library retries few of these, and none once a request has taken long, as a large one does."""
 _T = TypeVar("_T")
 
 
@@ -128,7 +132,7 @@ class Objects:
             try:
                 return attempt()
             except StoreError as error:
-                if not _BUSY.search(str(error)):
+                if not _PASSING.search(str(error.__cause__)):
                     raise
             time.sleep(pause_s * random.uniform(0.5, 1.5))
         return attempt()

@@ -5,6 +5,8 @@ from typing import Annotated, Final
 import msgspec
 from aiohttp import web
 
+from skywatch.cluster.audit.ledger import Record
+from skywatch.cluster.registry import TOKEN_ACTOR
 from skywatch.live.gateway.gateway import GATEWAY, json_response, read_query
 
 PAGE_ENTRIES: Final = 1000
@@ -25,5 +27,10 @@ async def audit(request: web.Request) -> web.Response:
             raise web.HTTPBadRequest(text=f"the audit log has not reached {after}")
         end = min(after + PAGE_ENTRIES, last)
         found = gateway.audit.read(after + 1, end)
-        records = [record async for record in found if record.operator == operator]
+        records = [record async for record in found if _is_by_token_of(operator, record)]
     return json_response({"records": records, "after": end, "more": end < last})
+
+
+def _is_by_token_of(operator: str, record: Record) -> bool:
+    """After a restore the ledger also has what administrators did to that operator."""
+    return record.operator == operator and (record.actor or "").startswith(TOKEN_ACTOR)

@@ -41,12 +41,13 @@ async def coverage(request: web.Request) -> web.Response:
     )
     key, node = await owners_key(request), gateway.node
     name = node.registry.receivers[node.registry.row_owned_by(key) or 0].id
+    first_row = node.registry.keyed_rows[name]
     async with reading_the_past(gateway):
         await lock.acquire()
         began = time.monotonic()
         try:
             version = await _version_at(History(node.config, node.store, node.registry), when)
-            told = await asyncio.to_thread(_told, version, name) if version else None
+            told = await asyncio.to_thread(_told, version, name, first_row) if version else None
         finally:
             asyncio.get_running_loop().call_later(_RESTS * (time.monotonic() - began), lock.release)
     return json_response({"id": name, "coverage": told})
@@ -62,10 +63,13 @@ async def _version_at(history: History, when: float | None) -> Version | None:
     return await Versions(history, CELLS).at(number) if number else None
 
 
-def _told(version: Version, name: str) -> dict[str, Any] | None:
-    """A receiver that has moved has several rows, of which the last was then in force."""
+def _told(version: Version, name: str, first_row: int) -> dict[str, Any] | None:
+    """A receiver that has moved has several rows, of which the last was then in force.
+
+    Those from before the key are left out, since its id may have been somebody else's.
+    """
     sites, cells = read_cells(version)
-    if not (rows := [row for row, own in enumerate(sites.ids) if own == name]):
+    if not (rows := [row for row, own in enumerate(sites.ids) if own == name and row >= first_row]):
         return None
     site = sites.places[rows[-1]]
     return {
