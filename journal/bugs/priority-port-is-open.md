@@ -6,4 +6,4 @@
 
 **Cure.** The recipe has readsb dial `skywatch sbs --listen` on loopback, which opens no input. The other way now says how to bind it.
 
-**Test.** tests/client/test_sbs.py runs both ways.
+**Test.** tests/cluster/test_sbs.py runs that recipe with a real readsb.
