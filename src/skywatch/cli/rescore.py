@@ -19,7 +19,7 @@ from skywatch.cli._paths import FOLDER
 from skywatch.cli._selecting import TIME_HELP, Wanted, unix_time
 from skywatch.cli._stored import gathered, last_step, stored
 from skywatch.cluster.config import Config
-from skywatch.core.engine.backlogs import LATEST_ALERT_S
+from skywatch.core.engine.episodes import LATEST_ALERT_S
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.model.model import Model
 from skywatch.formats.alerts import Alert

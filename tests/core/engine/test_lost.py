@@ -1,6 +1,9 @@
+from functools import reduce
+
 import numpy as np
 import pytest
 
+from skywatch.core.engine.carryover import CARRYOVER, carryover_after
 from skywatch.core.engine.engine import Engine
 from skywatch.core.intake.records import BACKLOG, TICK_S, empty_batch, joined
 from skywatch.live.ingest import stance
@@ -74,3 +77,22 @@ def test_a_copy_that_came_in_time_prevents_lost_though_it_waited_for_a_receipt()
     engine, ticks = Engine(), [*before, *silence, (came, last), (came + 10.2, empty_batch())]
     told = [now for now, batch in ticks if len(engine.tick(batch, stage.model, now, now)[0].lost)]
     assert told == [came + 10.2]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_suspect_that_fades_out_is_lost_also_where_it_really_is(is_resumed):
+    def claim(t):
+        return cruise(t, east_km=150)
+
+    stage = Stage().fly(0, 10).fly(10, 20, claim).fly(20, 24, claim, by=[0])
+    assert stage.run()[-1]["verdict"] == "insufficient_coverage"
+    outcomes = stage.outcomes
+    if is_resumed:
+        before = [each for each in outcomes if each.issued < T0 + 28]
+        engine = Engine.from_carryover(
+            reduce(carryover_after, before, np.zeros(0, CARRYOVER)), before
+        )
+        outcomes = [engine.tick(empty_batch(), stage.model, T0 + 40, T0 + 40)[0]]
+    (lost,) = (row for each in outcomes for row in each.lost)
+    assert (lost["route_true_lat"], lost["route_true_lon"]) == pytest.approx(cruise(20), abs=0.05)
+    assert (lost["route_lat"], lost["route_lon"]) == pytest.approx(claim(24), abs=0.05)

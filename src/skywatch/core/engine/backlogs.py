@@ -7,8 +7,9 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from skywatch.base.jit import Array
+from skywatch.base.jit import Array, Record
 from skywatch.core.engine.callsigns import callsign_of
+from skywatch.core.engine.episodes import LATEST_ALERT_S, Episodes, covered_until
 from skywatch.core.engine.judging import arrears, incidents
 from skywatch.core.engine.judging.context import Tick, Work
 from skywatch.core.engine.judging.records import Sky
@@ -16,13 +17,14 @@ from skywatch.core.engine.outcome import IncidentChange, incident_id
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.records import NONE
 
-LATEST_ALERT_S: Final = arrears.OLDEST_S + arrears.LAPSES_S
-"""No finding is taken later than this after its message."""
-
 OWED = np.dtype([("since", "f8"), ("until", "f8"), ("at", "f8"), ("aircraft", "u4")], align=True)
 """A span of an aircraft's flight that wants a second look, and has since its copies came `at`."""
 
 _FOUND_LATE: Final = "This was found afterwards, in receptions that were held up on their way."
+_ENDINGS: Final = {
+    "cleared": "It was over when it was found: the receivers had confirmed the position for 30 s.",
+    "unheard": "The aircraft was then not heard for 30 minutes. It was never cleared.",
+}
 
 
 class Taken(NamedTuple):
@@ -37,7 +39,7 @@ class Review(NamedTuple):
     """What second looks hand to a tick."""
 
     looked: float  # the looks that were owed at this `now` have all been taken; 0 if none
-    alerts: Sequence[IncidentChange]  # a look's last word on each spoof that it found
+    alerts: Sequence[IncidentChange]  # a look's last word on each spoof, with any known `ending`
     only: Taken | None = None  # or just this one has been taken
 
 
@@ -82,25 +84,45 @@ def _strike_off(sky: Sky, review: Review) -> None:
     rows["owed_since"][covered] = np.maximum(rows["owed_since"][covered], done)
 
 
-def open_incidents(
-    roster: Roster, alerts: Sequence[IncidentChange], issued: float
+def take_findings(
+    roster: Roster, past: Episodes, alerts: Sequence[IncidentChange], issued: float
 ) -> list[IncidentChange]:
-    """For those of a look's alerts that no incident covers."""
-    opened = []
-    for alert in alerts:
-        address = int(alert.aircraft, 16)
+    """Each spoof is part of an incident that is known, or else gets its own."""
+    changes = []
+    for found in alerts:
+        address = int(found.aircraft, 16)
         (slot,) = roster.known_slots(np.array([address], np.uint32))
-        if slot == NONE or issued > alert.time + LATEST_ALERT_S:
+        if slot == NONE or issued > found.time + LATEST_ALERT_S:
             continue
-        if began := incidents.adopt(roster.sky.aircraft["incident"][slot], alert, issued):
-            told = replace(
-                alert,
-                incident=incident_id(address, began),
-                state="opened",
-                issued=issued,
-                evidence=f"{alert.evidence} {_FOUND_LATE}",
-                callsign=callsign_of(int(roster.sky.aircraft["callsign"][slot])),
-                renewed=None,
-            )
-            opened.append(told)
-    return opened
+        incident = roster.sky.aircraft["incident"][slot]
+        since, until = found.spoofed_from or found.time, found.spoofed_until or found.time
+        if past.absorb(address, since, until, until + incidents.UNSEEN_S * (not found.ending)):
+            continue
+        if incident["began"] and (not found.ending or _overlaps(incident, since, until)):
+            incidents.widen(incident, since, until)
+            continue
+        if found.ending:
+            began = incidents.next_began(incident, float(issued))
+        else:
+            began = incidents.adopt(incident, found, issued)
+        opened = replace(
+            found,
+            incident=incident_id(address, began),
+            state="opened",
+            issued=issued,
+            evidence=f"{found.evidence} {_FOUND_LATE}",
+            callsign=callsign_of(int(roster.sky.aircraft["callsign"][slot])),
+            renewed=None,
+            ending=None,
+        )
+        changes.append(opened)
+        if ending := found.ending:
+            over = {"evidence": _ENDINGS[ending], "ending": ending, "offset_km": None}
+            changes.append(replace(opened, state="closed", **over))
+            past.note(changes[-1:])
+    return changes
+
+
+def _overlaps(incident: Record, since: float, until: float) -> bool:
+    end = covered_until(int(incident["began"]), float(incident["spoofed_until"]), math.inf)
+    return bool(incident["spoofed_from"] <= until and since <= end)

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.lib.recfunctions import require_fields
 
 from skywatch.base.jit import Array
-from skywatch.core.engine.outcome import IncidentChange, Outcome, Verdict
+from skywatch.core.engine.outcome import IncidentChange, Outcome, Verdict, began_of
 
 CARRYOVER = np.dtype(
     [
@@ -42,17 +42,25 @@ def carryover_after(carryover: Array, outcome: Outcome) -> Array:
     # Their offsets may have changed. Until the alerts are taken up, only fine evidence closes them.
     suspects = outcome.verdicts["head"][outcome.verdicts["verdict"] == Verdict.SUSPECT]
     carryover["offset_km"][np.isin(carryover["aircraft"], suspects & 0xFFFFFF)] = 0
-    for change in outcome.incidents:
-        began = open_since(change)
+    for change, began in lasting_changes(outcome):
         own = carryover["aircraft"] == int(change.aircraft, 16)
         carryover["incident"][own] = began
         carryover["confirmed"][own] = change.confidence == "confirmed"
     return carryover
 
 
-def open_since(change: IncidentChange) -> int:
-    """The `began` of the incident that it leaves open, or 0."""
-    return 0 if change.state == "closed" else int(change.incident.partition("-")[2])
+def lasting_changes(outcome: Outcome) -> list[tuple[IncidentChange, int]]:
+    """Each with the `began` of the incident that it leaves open, or 0.
+
+    An incident that opens and closes in one tick is left out, since another may be open beside it.
+    """
+    opened, closed = (
+        {each.incident for each in outcome.incidents if each.state == state}
+        for state in ("opened", "closed")
+    )
+    brief = opened & closed
+    lasting = (each for each in outcome.incidents if each.incident not in brief)
+    return [(each, 0 if each.state == "closed" else began_of(each)) for each in lasting]
 
 
 def _overlaid(older: Array, newer: Array) -> Array:

@@ -25,7 +25,8 @@ def warm_the_rest() -> None:
     outcome, _ = engine.tick(batch, _model(), -1.0, 1.0)
     Engine.restore([engine.snapshot()]).take_up([outcome])
     found = IncidentChange("", "opened", "", "", 1.0, 1.0, "", None, None, None, None, None, 0, 0)
-    incidents.adopt(np.zeros(1, AIRCRAFT)["incident"][0], found, 1.0)
+    incidents.adopt(incident := np.zeros(1, AIRCRAFT)["incident"][0], found, 1.0)
+    incidents.next_began(incident, 1.0)
     redate_all(np.zeros(1, RECEPTION), _model().radios)
 
 

@@ -12,7 +12,8 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine import invariants
 from skywatch.core.engine import snapshot as snapshots
-from skywatch.core.engine.backlogs import NO_REVIEW, Backlogs, Review, open_incidents
+from skywatch.core.engine.backlogs import NO_REVIEW, Backlogs, Review, take_findings
+from skywatch.core.engine.episodes import Episodes
 from skywatch.core.engine.judging.context import Tick, new_output, new_work
 from skywatch.core.engine.judging.fingerprint.crowd import crowd_of
 from skywatch.core.engine.judging.fingerprint.panel import new_scratch
@@ -50,7 +51,7 @@ class Engine:
     def __init__(self) -> None:
         self.listening = Listening()
         self._roster, self._tracker, self._backlogs = Roster(), Tracker(), Backlogs()
-        self._oversized_ticks, self._now = 0, 0.0
+        self._episodes, self._oversized_ticks, self._now = Episodes(), 0, 0.0
         self.broken_ticks = 0
         """How many of its ticks have broken one of the `invariants`."""
         self.teaches = True
@@ -98,7 +99,8 @@ class Engine:
             self._roster = self.restore([self.snapshot()])._roster
         no_fix, degraded, fixed, tracks = self._tracker.tick(batch, tick, self._out, self._roster)
         outcome, training = self._collect(model, issued, copies)
-        outcome.incidents.extend(open_incidents(self._roster, review.alerts, issued))
+        self._episodes.note(outcome.incidents)
+        outcome.incidents.extend(take_findings(self._roster, self._episodes, review.alerts, issued))
         if len(no_fix) or len(tracks):
             training = training._replace(sightings=sightings_in(no_fix, tracks))
         outcome = replace(outcome, no_fix=no_fix, degraded=degraded, fixed=fixed, tracks=tracks)
@@ -124,7 +126,9 @@ class Engine:
         taken = snapshots.take(self._roster, ENGINE_VERSION, self.listening.spans, aging)
         followed, pursued = self._tracker.followed, self._tracker.pursuits.table
         return taken._replace(
-            followed=followed.current(self._now), pursued=pursued.current(self._now)
+            followed=followed.current(self._now),
+            pursued=pursued.current(self._now),
+            episodes=self._episodes.rows.copy(),
         )
 
     @classmethod
@@ -139,6 +143,7 @@ class Engine:
             snapshots.restore(engine._roster, part, keep)
             engine._tracker.followed.restore(part.followed, keep)
             engine._tracker.pursuits.table.restore(part.pursued, keep)
+            engine._episodes.restore(part.episodes.compress(keep(part.episodes["aircraft"])))
             engine.listening.merge(part.spans)
         engine._backlogs.advance(engine._roster.sky, 0.0, NO_REVIEW, engine._work)  # for its `due`
         return engine
@@ -159,10 +164,12 @@ class Engine:
         """More of the ticks that `from_carryover` takes."""
         for outcome in recent:
             take_up(self._roster, outcome)
+            self._episodes.note(outcome.incidents)
 
     def keep_up(self, outcome: Outcome) -> None:
         """The tick after those."""
         keep_up(self._roster, outcome)
+        self._episodes.note(outcome.incidents)
 
     def defer_to(self, outcome: Outcome) -> None:
         """In a rehearsal: take in what was really said of the tick that it has just run."""

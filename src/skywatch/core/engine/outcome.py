@@ -238,3 +238,7 @@ def id_of(verdict: Record, issued: float) -> str:
 
 def incident_id(aircraft: int, began: int) -> str:
     return f"{aircraft:06x}-{began}"
+
+
+def began_of(change: IncidentChange) -> int:
+    return int(change.incident.partition("-")[2])

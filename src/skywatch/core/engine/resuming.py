@@ -3,10 +3,11 @@
 import numpy as np
 
 from skywatch.base.jit import Array, kernel
-from skywatch.core.engine.carryover import open_since
+from skywatch.core.engine.carryover import lasting_changes
 from skywatch.core.engine.judging import incidents
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.judging.silence import LEEWAY_S, ON_ITS_WAY_S
+from skywatch.core.engine.judging.verdicts import keep_route
 from skywatch.core.engine.outcome import Outcome, TimeBasis, Verdict, incident_id
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.history import chains
@@ -50,9 +51,9 @@ def keep_up(roster: Roster, outcome: Outcome) -> None:
     slots = roster.slots_for(numbered["head"])
     np.maximum.at(roster.sky.aircraft["next_seq"], slots, numbered["seq"] + 1)
     np.maximum.at(roster.sky.aircraft["last_judged"], slots, numbered["time"])
-    for change in outcome.incidents:
+    for change, began in lasting_changes(outcome):
         (slot,) = roster.slots_for(np.array([int(change.aircraft, 16)], np.uint32))
-        rows, began = roster.sky.aircraft["incident"], open_since(change)
+        rows = roster.sky.aircraft["incident"]
         if began and began != rows["began"][slot]:
             rows[slot] = 0
         rows["began"][slot], rows["confirmed"][slot] = began, change.confidence == "confirmed"
@@ -87,7 +88,7 @@ def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: A
             incidents.recall_clearing(aircraft.incident, verdict)
         chain = chains.DOUBTFUL if verdict.outvoted else chains.LATE
         if not (verdict.late or verdict.outvoted):
-            chain, route = chains.NUMBERED, aircraft.route
+            chain = chains.NUMBERED
             aircraft.last_seq, aircraft.last_issued, aircraft.lost = verdict.seq, issued, False
             aircraft.last_time = verdict.time
             if verdict.time_basis != TimeBasis.SENT.value:
@@ -95,6 +96,6 @@ def _remember(sky: Sky, slots: Array, verdicts: Array, issued: float, entries: A
             # A verdict does not say when its message was first seen. If that was later still,
             # `take_evidence` shows it.
             aircraft.last_heard = min(issued, verdict.time + LEEWAY_S - ON_ITS_WAY_S)
-            route.lat, route.lon = verdict.route_lat, verdict.route_lon
-            route.true_lat, route.true_lon = verdict.route_true_lat, verdict.route_true_lon
+            place = verdict.route_lat, verdict.route_lon
+            keep_route(aircraft, place, (verdict.route_true_lat, verdict.route_true_lon), verdict)
         chains.remember(sky, aircraft, chain, verdict, verdict.time, issued, entries[0])

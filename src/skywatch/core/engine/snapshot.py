@@ -7,6 +7,7 @@ import numpy as np
 
 from skywatch.base.jit import Array, kernel
 from skywatch.core.engine.copies import COPY
+from skywatch.core.engine.episodes import EPISODE
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing import pools
@@ -35,6 +36,7 @@ class Snapshot(NamedTuple):
     followed: Array = np.zeros(0, FOLLOWED)  # tracking's, by address
     tags: Array = np.zeros(0, np.uint32)  # of the copies
     pursued: Array = np.zeros(0, PURSUIT)
+    episodes: Array = np.zeros(0, EPISODE)
 
 
 def take(roster: Roster, engine: str, spans: Array, now: float) -> Snapshot:

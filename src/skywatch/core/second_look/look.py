@@ -28,6 +28,7 @@ from skywatch.core.second_look.case import (
     Case,
     Episode,
     Lesson,
+    are_clearing,
     hear,
     timeless,
     verdicts_of,
@@ -38,7 +39,7 @@ from skywatch.core.second_look.listened import Listened
 from skywatch.core.second_look.misdating import misdated
 from skywatch.core.second_look.planning import LEAD_S, Look
 from skywatch.core.second_look.reordering import in_order_of_sending, redated, ticks, within
-from skywatch.core.second_look.telling import cause_of, is_news, was_told
+from skywatch.core.second_look.telling import cause_of, confirmed, ending_of, is_news, was_told
 
 _PARTIES_A_READING: Final = 6
 _T = TypeVar("_T")
@@ -77,7 +78,7 @@ async def take(
         if suspects := party.wanted.intersection(study.suspects):
             issued = await recorded.verdicts(suspects)
             for aircraft in sorted(suspects):
-                if found := await recorded.work(partial(study.accuse, aircraft, issued)):
+                for found in await recorded.work(partial(study.accuse, aircraft, issued)):
                     yield found
         del study  # before the next is read
 
@@ -134,11 +135,15 @@ class _Study:
                 return True
         return False
 
-    def accuse(self, aircraft: int, issued: pa.Table) -> tuple[IncidentChange, Case] | None:
-        """Its first untold episode. That comes from the case alone, just as in a replay."""
+    def accuse(self, aircraft: int, issued: pa.Table) -> list[tuple[IncidentChange, Case]]:
+        """Its untold episodes. They come from the case alone, just as in a replay."""
         issued = issued.filter(pc.field("aircraft") == f"{aircraft:06x}")
-        if all(was_told(each, each.time, issued) for each in self.suspects[aircraft].values()):
-            return None
+        alerts, clean = self.suspects[aircraft].values(), confirmed(issued, self._look.until)
+        # After a clearing, what the look took for more of the same spoof may be another.
+        first = min(each.spoofed_from or each.time for each in alerts)
+        was_cleared = are_clearing(clean[clean[:, 0] > first, 0])
+        if not was_cleared and all(was_told(each, each.time, issued) for each in alerts):
+            return []
         receptions = self._input.receptions
         own = Batch(
             receptions.compress(receptions["head"] & 0xFFFFFF == aircraft), self._input.uptimes
@@ -146,18 +151,20 @@ class _Study:
         copies = self._copies_by_receiver(own)[self._hearers]
         rows = np.argsort(-copies, kind="stable")[: min(np.count_nonzero(copies), MOST_HEARERS)]
         lessons = [lesson.only(rows) for lesson in self._lessons]
-        case = Case(self._look.since, self._look.until, self._hearers[rows], lessons)
-        episode = self._first_news(case, own, issued)
-        if episode and (left_out := misdated(own, verdicts_of(case, own, self._start), issued)):
+        case = Case(self._look.since, self._look.until, self._hearers[rows], lessons, (), clean)
+        news = self._news(case, own, issued)
+        if news and (left_out := misdated(own, verdicts_of(case, own, self._start), issued)):
             case = replace(case, left_out=left_out)
-            episode = self._first_news(case, own, issued)
-        return (episode.alert(*cause_of(episode, issued)), case) if episode else None
+            news = self._news(case, own, issued)
+        return [
+            (each.alert(*cause_of(each, issued), ending_of(each, issued)), case) for each in news
+        ]
 
-    def _first_news(self, case: Case, own: Batch, issued: pa.Table) -> Episode | None:
-        for episode in hear(case, own, self._start):
-            if episode.until >= case.since + LEAD_S and is_news(episode, issued):
-                return episode
-        return None
+    def _news(self, case: Case, own: Batch, issued: pa.Table) -> list[Episode]:
+        heard = hear(case, own, self._start)
+        return [
+            each for each in heard if each.until >= case.since + LEAD_S and is_news(each, issued)
+        ]
 
     def _copies_by_receiver(self, batch: Batch) -> Array:
         known = len(self._start.clocks)

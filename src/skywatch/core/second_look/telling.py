@@ -4,11 +4,13 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from skywatch.core.engine.judging.incidents import CLEARING_S
+from skywatch.base import edition
+from skywatch.base.jit import Array
+from skywatch.core.engine.judging.incidents import UNHEARD_S
 from skywatch.core.engine.outcome import IncidentChange
 from skywatch.core.engine.sequencing.outvoting import CROWD
 from skywatch.core.intake.repeats import SAME_S
-from skywatch.core.second_look.case import Episode
+from skywatch.core.second_look.case import Ending, Episode, are_clearing
 
 
 def is_news(episode: Episode, issued: pa.Table) -> bool:
@@ -25,22 +27,49 @@ def _is_misdated(episode: Episode, issued: pa.Table) -> bool:
 
 
 def was_told(alert: IncidentChange, until: float, issued: pa.Table) -> bool:
-    """Whether an incident covers this spoof. The engine remembers only the aircraft's last."""
-    times = issued["time"].to_numpy()
-    during = (times >= (alert.spoofed_from or alert.time)) & (times < until + CLEARING_S)
-    return bool(len(issued["incident"].filter(during).drop_null()))
+    """Whether an incident was given this spoof at the time.
+
+    Other verdicts may name an incident that a look has opened for quite another time.
+    """
+    convicted = issued.filter((pc.field("verdict") == "suspect") & pc.field("incident").is_valid())
+    times = convicted["time"].to_numpy()
+    return bool(((times >= (alert.spoofed_from or alert.time)) & (times <= until)).any())
+
+
+def confirmed(issued: pa.Table, until: float) -> Array:
+    """For a case: the time and resolution of each clean verdict with a `seq`, in order."""
+    is_clean = (pc.field("verdict") == "clean") & pc.field("seq").is_valid()
+    clean = issued.filter(is_clean & (pc.field("time") < until)).sort_by("time")
+    return np.column_stack([clean["time"].to_numpy(), clean["resolution_km"].to_numpy()])
+
+
+def ending_of(episode: Episode, issued: pa.Table) -> Ending | None:
+    """How its incident would have closed by now, going by the look's verdicts and the issued."""
+    if edition.in_force < 4:  # whose scorers would take that closing for the open incident's
+        return None
+    later = issued.filter(pc.field("seq").is_valid() & (pc.field("time") > episode.until))
+    times, is_suspect = later["time"].to_numpy(), pc.equal(later["verdict"], "suspect").to_numpy()
+    resumed = times[is_suspect].min(initial=episode.next_since)
+    is_fine = later["resolution_km"].to_numpy() <= (episode.last_alert.offset_km or 0.0)
+    clean = np.union1d(episode.clean_times, times[is_fine])
+    if are_clearing(clean[clean < resumed]):
+        return "cleared"
+    heard = np.union1d([episode.until, *episode.clean_times], times[times <= resumed])
+    return "unheard" if (np.diff(heard) > UNHEARD_S).any() else None
 
 
 def cause_of(episode: Episode, issued: pa.Table) -> tuple[str, float]:
     """Returns the id and time of the last verdict on its alert's message, or else on the nearest.
 
-    One whose time is in the spoof goes first, since an arrival can be minutes after it.
+    Of its false messages, one whose time is in the spoof goes first, since an arrival can be
+    minutes after it.
     """
     alert, times = episode.last_alert, issued["time"].to_numpy()
-    outside = (times < (alert.spoofed_from or alert.time) - SAME_S) | (
-        times > episode.until + SAME_S
-    )
-    outside |= pc.equal(issued["verdict"], "clean").to_numpy()
+    since = alert.spoofed_from or alert.time
+    outside = (times < since - SAME_S) | (times > episode.until + SAME_S)
+    honest = ~pc.is_in(issued["frame"], pa.array(episode.frames)).to_numpy()
+    honest |= pc.equal(issued["verdict"], "clean").to_numpy()
     differs = pc.not_equal(issued["frame"], episode.frame).to_numpy()
-    row = np.lexsort((-issued["revision"].to_numpy(), abs(times - alert.time), differs, outside))[0]
-    return issued["id"][int(row)].as_py(), issued["time"][int(row)].as_py()
+    ranks = -issued["revision"].to_numpy(), abs(times - alert.time), differs, outside, honest
+    row = int(np.lexsort(ranks)[0])
+    return issued["id"][row].as_py(), issued["time"][row].as_py()

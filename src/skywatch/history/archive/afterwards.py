@@ -5,7 +5,7 @@ from contextlib import aclosing
 from functools import partial
 
 from skywatch.cluster.logs import ALERTS
-from skywatch.core.engine.backlogs import LATEST_ALERT_S
+from skywatch.core.engine.episodes import LATEST_ALERT_S
 from skywatch.formats.alerts import Alert
 from skywatch.formats.steps import decode_step
 from skywatch.storage.log import Store

@@ -54,4 +54,4 @@ async def is_found_again(history: History, finding: Finding) -> bool:
             listened.add(batch.uptimes)
     episodes = hear(case, Batch(in_order_of_sending(copies), listened.spans()), start)
     alert = finding.alert
-    return any(episode.alert(alert.verdict_id, alert.time) == alert for episode in episodes)
+    return any(each.alert(alert.verdict_id, alert.time, alert.ending) == alert for each in episodes)

@@ -10,6 +10,7 @@
 | open   | 30 s of clean verdicts, with no other claim among them  | closed  |
 | open   | 30 minutes unheard                                      | closed  |
 
+A second look's finding that is known to be over opens and closes at once, whatever else is open.
 While one is open, a verdict is clean only if it is fine enough: see `clearing`.
 """
 
@@ -29,10 +30,10 @@ from skywatch.core.engine.outcome import IncidentChange, Verdict, VerdictRow
 UNHEARD_S = 1800.0
 LEAST_OFFSET_KM = 1e-3 * LEAST_ERROR_M
 CLEARING_S = 30.0
+UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident, if never clean
+LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
 
-_LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
 _RETELL_S = 60.0
-_UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident, if never clean
 _PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof is a new one
 _GROWTH, _GROWN_KM = 3.0, 10.0  # the second, so that a drag-off is not renewed at every stage
 _LARGER, _LARGER_KM = 1.25, 1.0
@@ -69,7 +70,7 @@ def follow(
 @inner
 def _count_clean(incident: Incident, time: float) -> None:
     if incident.clean_at:
-        incident.clean_s += min(time - incident.clean_at, _LONGEST_STEP_S)
+        incident.clean_s += min(time - incident.clean_at, LONGEST_STEP_S)
     else:
         incident.clean_from = time
     incident.clean_at, incident.paused = time, True
@@ -83,7 +84,7 @@ def _suspect(
     radius_km = math.inf if math.isnan(verdict.true_radius_km) else verdict.true_radius_km
     decoded, time = not math.isnan(verdict.lat), verdict.time
     if not incident.began:
-        recent = time - _UNSEEN_S < incident.onset < time
+        recent = time - UNSEEN_S < incident.onset < time
         _open(incident, incident.onset if recent else time, time, issued)
         incident.largest_offset_km = offset_km
         incident.renewed, incident.level_km, incident.at_level = 0.0, offset_km, time
@@ -112,18 +113,24 @@ def _suspect(
     return int(change)
 
 
+@kernel
+def next_began(incident: Incident, issued: float) -> int:
+    """Two incidents may open within a second, and need different ids."""
+    incident.last_began = max(int(issued), incident.last_began + 1)
+    return int(incident.last_began)
+
+
 @inner
 def _open(incident: Incident, since: float, until: float, issued: float) -> None:
-    # In a fast catch-up two incidents may open within a second, and need different ids.
-    incident.began = incident.last_began = max(int(issued), incident.last_began + 1)
+    incident.began = next_began(incident, issued)
     incident.spoofed_from, incident.spoofed_until = since, until
-    incident.covers_from = max(since - _UNSEEN_S, min(incident.honest_until, since) - CLEARING_S)
+    incident.covers_from = max(since - UNSEEN_S, min(incident.honest_until, since) - CLEARING_S)
 
 
 @inner
 def _renew(incident: Incident, time: float, offset_km: float, issued: float) -> bool:
     """Whether a person who has seen to this spoof should look again."""
-    gap_s = _PAUSE_S if incident.paused else _UNSEEN_S
+    gap_s = _PAUSE_S if incident.paused else UNSEEN_S
     grown = offset_km > max(_GROWTH * incident.level_km, _GROWN_KM)
     if renewed := grown or time > incident.spoofed_until + gap_s:
         incident.renewed = issued
@@ -147,32 +154,31 @@ def recall(incident: Record, told: IncidentChange) -> None:
     for name in ("largest_offset_km", "spoofed_from", "renewed"):
         incident[name] = getattr(told, name) or 0.0
     incident["told"] = incident["at_level"] = told.time
-    incident["spoofed_until"] = max(incident["spoofed_until"], told.time)
+    incident["spoofed_until"] = max(incident["spoofed_until"], told.spoofed_until or told.time)
     incident["told_radius_km"] = told.true_radius_km or math.inf
     incident["told_claim"] = told.lat is not None
 
 
 def adopt(incident: Record, found: IncidentChange, issued: float) -> int:
-    """Open an incident for a spoof that a second look found. Returns its `began`.
-
-    That is 0 if one is open, or if the last one covers any of the spoof.
-    """
+    """Open an incident for a spoof that a second look found. Returns its `began`."""
     since, until = found.spoofed_from or found.time, found.spoofed_until or found.time
-    if not _open_unless_covered(incident, since, until, float(issued)):
-        return 0
+    _open_found(incident, since, until, float(issued))
     recall(incident, replace(found, renewed=None))
     incident["confirmed"] = found.confidence == "confirmed"
     return int(incident["began"])
 
 
 @kernel
-def _open_unless_covered(incident: Incident, since: float, until: float, issued: float) -> bool:
-    if incident.began or (incident.covers_from <= until and since <= incident.closed):
-        return False
+def _open_found(incident: Incident, since: float, until: float, issued: float) -> None:
     _open(incident, since, until, issued)
     incident.paused = False
     interrupt(incident)
-    return True
+
+
+def widen(incident: Record, since: float, until: float) -> None:
+    """Take such a spoof into the open incident. Its next alert tells of that."""
+    incident["spoofed_from"] = min(incident["spoofed_from"], since)
+    incident["spoofed_until"] = max(incident["spoofed_until"], until)
 
 
 @inner

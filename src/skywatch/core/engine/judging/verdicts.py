@@ -73,7 +73,21 @@ def route(
     if math.isnan(to.lat) and verdict.time - aircraft.last_time < _ROUTE_LASTS_S:
         to.lat, to.lon = aircraft.route.lat, aircraft.route.lon
     _complete(message, verdict, copies, sites)
-    aircraft.route = to
+    keep_route(aircraft, (to.lat, to.lon), (to.true_lat, to.true_lon), verdict)
+
+
+@inner
+def keep_route(
+    aircraft: Aircraft, claim: tuple[float, float], true: tuple[float, float], verdict: VerdictRow
+) -> None:
+    """For its `lost`. Who was following a suspect where it really is must hear of that too.
+
+    So that place is kept through verdicts that decide nothing, as a fading aircraft's last do.
+    """
+    route = aircraft.route
+    route.lat, route.lon = claim
+    if verdict.verdict != Verdict.INSUFFICIENT_COVERAGE.value or not aircraft.incident.began:
+        route.true_lat, route.true_lon = true
 
 
 @inner

@@ -1,0 +1,112 @@
+"""An aircraft's episodes get the same incidents, whichever of them a backlog hid, and for how long.
+
+SKYWATCH_SEEDS=1000:1300 runs other flights.
+"""
+
+import os
+from functools import partial, reduce
+from random import Random
+
+import numpy as np
+import pytest
+
+from skywatch.core.engine.backlogs import Review
+from skywatch.core.engine.carryover import CARRYOVER, carryover_after
+from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.outcome import began_of
+from skywatch.core.intake.records import BACKLOG, empty_batch
+from skywatch.offline.looking_back import LookingBack
+from tests.core.engine.stage import EVERYONE, T0, Stage, cruise
+from tests.core.engine.test_late import ASIDE, hold
+
+SEEDS = range(*map(int, os.environ.get("SKYWATCH_SEEDS", "0:12").split(":")))
+
+
+def flight(spoofs, hidden, length_s):
+    """After its start and end, a spoof has its size in km, and a hidden span when it comes."""
+    stage = Stage()
+    for t in np.arange(0, length_s, 0.5):
+        km = next((km for since, until, km in spoofs if since <= t < until), 0)
+        late_s = next((comes - t for since, until, comes in hidden if since <= t < until), 0)
+        truth = cruise(t / 2)
+        stage.send(
+            t, cruise(t / 2, north_km=km), truth, late_s=late_s, flags=BACKLOG * bool(late_s)
+        )
+    return stage
+
+
+def incidents_of(stage):
+    """Each one's span and ending, as its last alert has them."""
+    stage.run()
+    opened = [each.incident for each in stage.incidents if each.state == "opened"]
+    last = {each.incident: each for each in stage.incidents}
+    assert sorted(opened) == sorted(last)
+    return sorted((it.spoofed_from - T0, it.spoofed_until - T0, it.ending) for it in last.values())
+
+
+def assert_told(stage, spoofs):
+    found = incidents_of(stage)
+    assert [ending for *_, ending in found] == ["cleared"] * len(spoofs)
+    spans = np.ravel([each[:2] for each in found])
+    assert spans == pytest.approx(np.ravel([each[:2] for each in spoofs]), abs=5)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_each_episode_has_one_incident_with_its_own_times(seed):
+    random, spoofs, hidden, end = Random(seed), [], [], 0
+    for _ in range(random.randint(2, 4)):
+        since = end + random.randint(45, 70)
+        spoofs.append((since, end := since + random.randint(8, 25), random.choice([20, 150, -60])))
+        if random.random() < 0.7:
+            hidden.append([since - random.randint(2, 6), end + random.randint(2, 6)])
+    together = end + random.uniform(8, 40)
+    for span in hidden:
+        span.append(random.choice([together, span[1] + random.uniform(4, 150)]))
+    length_s = max([end, *(comes for *_, comes in hidden)]) + 80
+    assert_told(flight(spoofs, hidden, length_s), spoofs)
+
+
+TWO = (40, 55, 150), (100, 115, 150)
+
+
+@pytest.mark.parametrize(
+    "hidden",
+    [[(38, 57, 120), (98, 117, 120)], [(38, 57, 108)], [(38, 57, 200), (98, 117, 120)]],
+    ids=["both hidden", "the second is open", "the first comes last"],
+)
+def test_a_hidden_episode_is_told_though_its_aircraft_has_another(hidden):
+    assert_told(flight(TWO, hidden, 260), TWO)
+
+
+def test_an_episode_between_a_look_and_the_closing_of_its_incident_is_told():
+    spoofs = (40, 55, 150), (120, 135, 150)
+    assert_told(flight(spoofs, [(38, 110, 112), (118, 137, 200)], 260), spoofs)
+
+
+def test_an_incident_that_closes_as_it_opens_leaves_the_open_one_to_the_next_engine():
+    (stage := flight(TWO, [(38, 57, 104)], 115)).run()
+    live, _, closed = (each for each in stage.incidents if each.state != "updated")
+    assert closed.state == "closed" and closed.incident != live.incident
+    (row,) = reduce(carryover_after, stage.outcomes, np.zeros(0, CARRYOVER))
+    assert row["incident"] == began_of(live)
+
+
+def test_a_finding_that_comes_again_after_a_failover_opens_nothing():
+    stage, engine = flight(TWO, [(38, 57, 170), (98, 117, 170)], 180), LookingBack()
+    for now, batch in stage.batches():
+        engine.tick(batch, stage.model, now, now)
+        if alerts := engine.review.alerts:
+            break
+    tick = partial(Engine.tick, batch=empty_batch(), model=stage.model, now=now, issued=now)
+    assert len(tick(engine, review=Review(0.0, alerts))[0].incidents) == 4
+    successor = Engine.restore([engine.snapshot()])
+    assert not tick(successor, review=Review(0.0, alerts))[0].incidents
+
+
+def test_a_look_names_a_false_message_though_an_honest_one_arrived_during_the_spoof():
+    stage = Stage().fly(0, 20)
+    hold(stage, 20, 24, 66, by=[0], clocked=False)
+    hold(stage, 55, 60, 90, by=EVERYONE), hold(stage, 60, 80, 90, ASIDE, by=EVERYONE)
+    false = set(stage.frames[-40:])
+    verdicts = {each["id"]: each for each in stage.fly(80, 130).run()}
+    assert verdicts[stage.incidents[0].verdict_id]["frame"][8:22] in false
