@@ -332,6 +332,26 @@ async def test_one_name_stands_for_gateways_of_which_the_first_is_frozen(rig, mo
             assert [(await anext(events)).kind for _ in range(2)] == ["disconnected", "status"]
 
 
+@pytest.mark.parametrize("is_known", [False, True])
+async def test_a_slow_or_dead_name_server_strands_no_stream(rig, monkeypatch, is_known):
+    port, look_up, has_failed = (await rig.gateway()).port, socket.getaddrinfo, not is_known
+
+    def name_server(_host, *rest, **options):
+        time.sleep(2 * has_failed)
+        if has_failed and is_known:
+            raise socket.gaierror(socket.EAI_AGAIN, "no name server answers")
+        return look_up("127.0.0.1", *rest, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", name_server)
+    client = Client([f"http://api.example:{port}"], "west")
+    if is_known:
+        await client.request("GET", "/v1/area-events")
+        has_failed = True
+    async with asyncio.timeout(30), aclosing(client.verdicts()) as events:
+        while (event := await anext(events)).kind != "status":
+            assert event.kind == "disconnected"
+
+
 @asynccontextmanager
 async def sending_asterix(rig, host, port):
     command = "asterix", host, str(port), "--sac", "1", "--sic", "1", "--token", "west"

@@ -5,9 +5,11 @@ SKYWATCH_SEEDS=1000:1300 runs other flights.
 
 import os
 from functools import partial, reduce
+from math import inf
 from random import Random
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from skywatch.core.engine.backlogs import Review
@@ -15,9 +17,11 @@ from skywatch.core.engine.carryover import CARRYOVER, carryover_after
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import began_of
 from skywatch.core.intake.records import BACKLOG, empty_batch
+from skywatch.core.second_look.case import Episode
+from skywatch.core.second_look.telling import cause_of
 from skywatch.offline.looking_back import LookingBack
-from tests.core.engine.stage import EVERYONE, T0, Stage, cruise
-from tests.core.engine.test_late import ASIDE, hold
+from tests.core.engine.stage import T0, Stage, cruise
+from tests.live.delivery.outcomes import WEST, change
 
 SEEDS = range(*map(int, os.environ.get("SKYWATCH_SEEDS", "0:12").split(":")))
 
@@ -104,9 +108,20 @@ def test_a_finding_that_comes_again_after_a_failover_opens_nothing():
 
 
 def test_a_look_names_a_false_message_though_an_honest_one_arrived_during_the_spoof():
-    stage = Stage().fly(0, 20)
-    hold(stage, 20, 24, 66, by=[0], clocked=False)
-    hold(stage, 55, 60, 90, by=EVERYONE), hold(stage, 60, 80, 90, ASIDE, by=EVERYONE)
-    false = set(stage.frames[-40:])
-    verdicts = {each["id"]: each for each in stage.fly(80, 130).run()}
-    assert verdicts[stage.incidents[0].verdict_id]["frame"][8:22] in false
+    episode = Episode(
+        change(1, "opened", WEST, issued=T0 + 80), "f2", T0 + 101, 8, {"f1", "f2"}, [], inf
+    )
+    rows = {"honest": ("h", 100), "false": ("f1", 130), "its own": ("f2", 140)}
+    issued = pa.Table.from_pylist(
+        [
+            {
+                "id": name,
+                "frame": frame,
+                "time": T0 + arrived,
+                "verdict": "insufficient_coverage",
+                "revision": 0,
+            }
+            for name, (frame, arrived) in rows.items()
+        ]
+    )
+    assert cause_of(episode, issued) == ("its own", T0 + 140)

@@ -1,3 +1,4 @@
+import contextlib
 import json
 import tracemalloc
 
@@ -76,8 +77,6 @@ def test_a_hole_across_the_antimeridian(read):
         ((0, -90, 360, 90), [0, 179, -90], []),
         ((-179, -85, 179, 85), [0, 170, -170], [180]),
         ((-179.9, -20, 179.9, 20), [0, 170, -170], [180]),
-        ((-170, -60, 170, 75), [0, 160], [180]),
-        ((-130, -9, 60, 70), [0, -120], [180, 70]),
         ((100, -60, 290, 60), [110, 180, -80], [10, -60]),
         ((-260, -60, -70, 60), [110, 180, -80], [10, -60]),
         ((165, -30, -165, 30), [170, 180, -170], [10, 140]),
@@ -87,6 +86,19 @@ def test_a_hole_across_the_antimeridian(read):
 def test_a_wide_box_is_the_same_whichever_way_it_winds(read, bounds, inside, outside, winding):
     regions = read(feature("wide", [ring(*bounds)[::winding]]))
     assert [lon for lon in inside + outside if sent_to(regions, lon, 0)] == inside
+
+
+@pytest.mark.parametrize(
+    ("west", "south", "east", "north"),
+    [(-170, -60, 170, 75), (-130, -9, 60, 70), (-131, -60, 75, 0), (-169, 41, 27, 82)],
+)
+def test_a_wide_box_is_read_as_written_only_if_it_winds_so_too(read, west, south, east, north):
+    regions = read(feature("wide", [ring(west, south, east, north)]))
+    lons = west + 1, 0, east - 1, east + 1, 180, west - 1
+    assert [bool(sent_to(regions, lon, north - 1)) for lon in lons] == [True] * 3 + [False] * 3
+    for doubtful in ring(east, south, west, north), ring(west, south, east, north)[::-1]:
+        with pytest.raises(InputError, match=f"longitudes {west} and {east} could go either way"):
+            read(feature("pacific", [doubtful]))
 
 
 def test_an_edge_that_could_go_either_way_is_refused_with_its_cure(read):
@@ -198,3 +210,9 @@ def test_many_regions_agree_with_testing_each_in_turn():
     for index, shape in enumerate(shapes):
         inside = shapely.intersects_xy(shape, table["route_lon"], table["route_lat"])
         assert recipients.of(str(index)).tolist() == np.flatnonzero(inside).tolist()
+
+
+@pytest.mark.xfail(reason="pacific-region-inverted", strict=True, raises=AssertionError)
+def test_a_pacific_box_that_is_typed_clockwise_is_not_taken_for_the_rest_of_the_world(read):
+    with contextlib.suppress(InputError):
+        assert sent_to(read(feature("pacific", [ring(75, -60, -131, 0)[::-1]])), 175, -37)

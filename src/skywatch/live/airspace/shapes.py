@@ -112,9 +112,9 @@ def _inside(ring: list[list[float]]) -> BaseGeometry:
 def _crosses_antimeridian(lon: np.ndarray, lat: np.ndarray) -> bool:
     """Whether edges that span over 180 degrees go the short way, as people who draw them mean.
 
-    RFC 7946 reads them the long way. Winding cannot settle it, since files wind both ways. So the
-    short way is taken where the long way makes no region, and a ring that is plausible both ways
-    is refused.
+    RFC 7946 reads them the long way. Winding alone cannot settle it, since files wind both ways. So
+    the short way is taken where the long way makes no region. The long way is taken where the
+    short one would make an odd region and the ring also winds as the RFC asks. The rest is refused.
     """
     steps = np.abs(np.diff(lon))
     if steps.max() <= 180:
@@ -123,13 +123,14 @@ def _crosses_antimeridian(lon: np.ndarray, lat: np.ndarray) -> bool:
         return True
     longest = 360 - steps[steps > 180].min()  # of those edges, going the short way
     width, height = np.ptp(np.unwrap(lon, period=360)), np.ptp(lat)
-    sliver = height >= 20 * width or height > max(_CONTINENT_DEGREES, 3 * width)
-    if longest == 0 or sliver:  # the ring spans the map, or all but its margins
+    if longest == 0 or height >= 20 * width:  # the ring spans the map, or all but its margins
         return False
     pacific = (np.abs(lon) <= 180) & ((lon >= _PACIFIC_WEST) | (lon <= _PACIFIC_EAST))
-    if longest > _CONTINENT_DEGREES and not pacific.all():
+    is_odd = height > max(_CONTINENT_DEGREES, 3 * width)
+    is_odd |= longest > _CONTINENT_DEGREES and not pacific.all()
+    if is_odd and (as_written.is_ccw or np.abs(lon).max() > 180):  # running past is not jumping
         return False
-    if longest <= (_COUNTRY_DEGREES if as_written.is_ccw else _CONTINENT_DEGREES):
+    if not is_odd and longest <= (_COUNTRY_DEGREES if as_written.is_ccw else _CONTINENT_DEGREES):
         return True
     edge = np.flatnonzero(np.isclose(steps, 360 - longest))[0]
     west, east = sorted(lon[edge : edge + 2])
