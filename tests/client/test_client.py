@@ -14,7 +14,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
-from skywatch.base.errors import FormatError
+from skywatch.base.errors import FormatError, SkywatchError
 from skywatch.cli.watch import describe
 from skywatch.client import Client, RefusedError, statuses
 from skywatch.client.events import Event
@@ -233,6 +233,11 @@ async def test_a_proxy_that_has_lost_its_gateway_ends_nothing(rig, status):
         assert (await Client(urls, "west").request("GET", "/v1/operator"))["id"] == "west"
         with pytest.raises(RefusedError, match=url(proxy)):
             await anext(Client(urls[:1], "west").alerts())
+        with socket.socket() as booting, pytest.raises(SkywatchError, match=url(proxy)) as raised:
+            booting.bind(("127.0.0.1", 0))
+            others = [url(proxy), f"http://127.0.0.1:{booting.getsockname()[1]}"]
+            await Client(others, "west").request("GET", "/v1/operator")
+        assert not isinstance(raised.value, RefusedError)
 
 
 async def test_one_gateways_bad_tls_ends_nothing(rig):

@@ -212,7 +212,7 @@ class Client:
         limit_s: float,
         read: Callable[[aiohttp.ClientResponse], Awaitable[Any]],
     ) -> Any:
-        refusal = None
+        refusals = dict[str, bool]()  # each reason, and whether it will last
         async with self._session(aiohttp.ClientTimeout(limit_s, sock_connect=SILENCE_S)) as http:
             for url in self._each_gateway():
                 try:
@@ -224,11 +224,11 @@ class Client:
                         return await read(response)
                 except _FAILURES as error:
                     reason, lasting = _reason(url, error)
-                    refusal = reason if lasting else refusal
+                    refusals[reason] = lasting
                     self._demote(url)
-        if refusal:
-            raise RefusedError(refusal)
-        raise SkywatchError(f"no gateway answered; last was {reason}")
+        if all(refusals.values()):
+            raise RefusedError(reason)
+        raise SkywatchError(f"no gateway answered: {'; '.join(refusals)}")
 
     async def _numbered(
         self, path: str, position: _Cursor, cursor: Path | None

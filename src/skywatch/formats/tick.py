@@ -16,7 +16,7 @@ from skywatch.base import edition
 from skywatch.base.compression import compress, decompress
 from skywatch.base.packing import pack, unpack
 from skywatch.core.engine.backlogs import Review, Taken
-from skywatch.core.engine.outcome import IncidentChange, Outcome, with_verdicts
+from skywatch.core.engine.outcome import Found, Outcome, with_verdicts
 from skywatch.formats.narrow_ids import NarrowIds
 from skywatch.formats.planes import Planes, from_planes, to_planes
 from skywatch.formats.routes import Routes
@@ -56,7 +56,7 @@ class Terms(msgspec.Struct, frozen=True):
 class Finding(msgspec.Struct, frozen=True):
     """A spoof that a second look found, with all that it takes to find it again."""
 
-    alert: IncidentChange  # as the look's engine gave it, but in the name of an issued verdict
+    alert: Found  # as the look's engine gave it, but in the name of an issued verdict
     calibration: int  # the model that the look began with
     entries: dict[int, tuple[int, int]]  # by ingest node: the first and the last that it read
     case: bytes  # see `second_look.case`

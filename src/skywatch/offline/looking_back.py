@@ -12,7 +12,7 @@ from skywatch.base.jit import Array
 from skywatch.core.engine.backlogs import NO_REVIEW, Review
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.judging.arrears import OLDEST_S
-from skywatch.core.engine.outcome import IncidentChange, Outcome
+from skywatch.core.engine.outcome import Found, Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.intake.records import Batch
 from skywatch.core.model.model import Model
@@ -63,7 +63,7 @@ class Looks:
         ):
             self._kept -= len(self._past.popleft().batch.receptions) + _TICK_RECEPTIONS
 
-    async def take(self, owed: Array, model: Model) -> list[IncidentChange]:
+    async def take(self, owed: Array, model: Model) -> list[Found]:
         alerts = []
         for look in plan(owed):
             recent = _Recent([each for each in self._past if each.now >= look.since])

@@ -11,7 +11,7 @@ from skywatch.base.jit import Array
 from skywatch.base.records import dealt, join
 from skywatch.core.engine import samples
 from skywatch.core.engine.backlogs import Review
-from skywatch.core.engine.outcome import IncidentChange, Outcome
+from skywatch.core.engine.outcome import Found, Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.engine.snapshot import Snapshot
@@ -51,7 +51,7 @@ class Dealer:
         for outcome in outcomes.get():
             self._looks.keep(*self._unjudged.popleft(), outcome)
 
-    def look(self, owed: Array, model: Parcel[Model]) -> list[IncidentChange]:
+    def look(self, owed: Array, model: Parcel[Model]) -> list[Found]:
         return asyncio.run(self._looks.take(owed, model.get()))
 
 

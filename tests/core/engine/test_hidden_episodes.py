@@ -87,6 +87,22 @@ def test_an_episode_between_a_look_and_the_closing_of_its_incident_is_told():
     assert_told(flight(spoofs, [(38, 110, 112), (118, 137, 200)], 260), spoofs)
 
 
+def test_clean_verdicts_from_before_a_look_count_towards_closing_its_incident():
+    spoofs = (47, 57, 150), (111, 136, 150)
+    assert_told(flight(spoofs, [(44, 62, 76), (109, 142, 200)], 260), spoofs)
+
+
+@pytest.mark.xfail(reason="backlog-spoof-cut-short", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("hidden", [(38, 70, 150), (60, 92, 150)], ids=["its start", "its end"])
+def test_a_spoof_that_a_backlog_hid_in_part_has_its_whole_times(hidden):
+    assert_told(flight([(40, 90, 150)], [hidden], 220), [(40, 90)])
+
+
+@pytest.mark.xfail(reason="long-spoof-two-incidents", strict=True, raises=AssertionError)
+def test_a_spoof_that_takes_two_looks_has_one_incident_with_its_whole_times():
+    assert_told(flight([(40, 275, 150)], [(38, 260, 320)], 400), [(40, 275)])
+
+
 def test_an_incident_that_closes_as_it_opens_leaves_the_open_one_to_the_next_engine():
     (stage := flight(TWO, [(38, 57, 104)], 115)).run()
     live, _, closed = (each for each in stage.incidents if each.state != "updated")

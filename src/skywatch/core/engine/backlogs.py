@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from skywatch.base.jit import Array, Record
 from skywatch.core.engine.callsigns import callsign_of
@@ -13,7 +13,7 @@ from skywatch.core.engine.episodes import LATEST_ALERT_S, Episodes, covered_unti
 from skywatch.core.engine.judging import arrears, incidents
 from skywatch.core.engine.judging.context import Tick, Work
 from skywatch.core.engine.judging.records import Sky
-from skywatch.core.engine.outcome import IncidentChange, incident_id
+from skywatch.core.engine.outcome import Found, IncidentChange, incident_id
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.records import NONE
 
@@ -39,7 +39,7 @@ class Review(NamedTuple):
     """What second looks hand to a tick."""
 
     looked: float  # the looks that were owed at this `now` have all been taken; 0 if none
-    alerts: Sequence[IncidentChange]  # a look's last word on each spoof, with any known `ending`
+    alerts: Sequence[Found]
     only: Taken | None = None  # or just this one has been taken
 
 
@@ -85,7 +85,7 @@ def _strike_off(sky: Sky, review: Review) -> None:
 
 
 def take_findings(
-    roster: Roster, past: Episodes, alerts: Sequence[IncidentChange], issued: float
+    roster: Roster, past: Episodes, alerts: Sequence[Found], issued: float
 ) -> list[IncidentChange]:
     """Each spoof is part of an incident that is known, or else gets its own."""
     changes = []
@@ -106,7 +106,7 @@ def take_findings(
         else:
             began = incidents.adopt(incident, found, issued)
         opened = replace(
-            found,
+            IncidentChange(*astuple(found)[:-1]),
             incident=incident_id(address, began),
             state="opened",
             issued=issued,

@@ -6,7 +6,7 @@ from skywatch.core.engine.carryover import CARRYOVER
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.judging import incidents
 from skywatch.core.engine.judging.records import AIRCRAFT
-from skywatch.core.engine.outcome import IncidentChange
+from skywatch.core.engine.outcome import Found
 from skywatch.core.engine.sequencing.redating import redate_all
 from skywatch.core.intake.records import RECEPTION, UPTIME, Batch, empty_batch
 from skywatch.core.model.model import Model
@@ -24,7 +24,7 @@ def warm_the_rest() -> None:
     batch = Batch(np.zeros(1, RECEPTION), np.zeros(1, UPTIME))
     outcome, _ = engine.tick(batch, _model(), -1.0, 1.0)
     Engine.restore([engine.snapshot()]).take_up([outcome])
-    found = IncidentChange("", "opened", "", "", 1.0, 1.0, "", None, None, None, None, None, 0, 0)
+    found = Found("", "opened", "", "", 1.0, 1.0, "", None, None, None, None, None, 0, 0)
     incidents.adopt(incident := np.zeros(1, AIRCRAFT)["incident"][0], found, 1.0)
     incidents.next_began(incident, 1.0)
     redate_all(np.zeros(1, RECEPTION), _model().radios)

@@ -199,6 +199,12 @@ class IncidentChange(msgspec.Struct, frozen=True):
     confidence: Literal["confirmed", "unconfirmed"] = "unconfirmed"  # engines 1 to 3 did not say
 
 
+class Found(IncidentChange, frozen=True):
+    """A second look's last word on a spoof. It has an `ending` if it is known to be over."""
+
+    clean_s: float = 0.0  # if not, the time of clean verdicts that has counted towards that
+
+
 class Outcome(msgspec.Struct, frozen=True):
     """Each aircraft's rows are in order. The order between aircraft means nothing."""
 

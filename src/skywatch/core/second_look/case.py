@@ -13,14 +13,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import zstandard
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.records import join
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.judging.incidents import CLEARING_S, LONGEST_STEP_S, UNHEARD_S
-from skywatch.core.engine.outcome import IncidentChange, Outcome
+from skywatch.core.engine.outcome import Found, IncidentChange, Outcome
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.records import Batch, empty_batch
 from skywatch.core.model.clocks import no_guests, survey_of, surveyed_clocks
@@ -65,7 +65,7 @@ class Episode(NamedTuple):
     clean_times: list[float]  # of the clean verdicts that followed, before any next episode
     next_since: float  # when that began
 
-    def alert(self, verdict_id: str, time: float, ending: Ending | None) -> IncidentChange:
+    def alert(self, verdict_id: str, time: float, ending: Ending | None, clean_s: float) -> Found:
         """A look's own verdicts are never issued, so its alert names one that was.
 
         That one's time may be of its arrival, by when the aircraft had flown on.
@@ -73,7 +73,8 @@ class Episode(NamedTuple):
         alert = replace(self.last_alert, verdict_id=verdict_id, time=time, spoofed_until=self.until)
         flown_km = 1e-3 * FASTEST_M_S * math.floor(abs(time - self.last_alert.time))
         radius_km = alert.true_radius_km and alert.true_radius_km + flown_km
-        return replace(alert, true_radius_km=radius_km, ending=ending)
+        told = asdict(replace(alert, true_radius_km=radius_km, ending=ending))
+        return Found(**told, clean_s=clean_s)
 
 
 def encode_case(case: Case) -> bytes:
@@ -117,9 +118,9 @@ def verdicts_of(case: Case, ordered: Batch, start: Model) -> pa.Table:
     return verdict_table(*_outcomes(case, ordered, start))
 
 
-def are_clearing(clean_times: Array) -> bool:
-    """Whether clean verdicts at these rising times close an incident."""
-    return bool(np.minimum(np.diff(clean_times), LONGEST_STEP_S).sum() >= CLEARING_S)
+def clean_seconds(times: Array) -> float:
+    """What clean verdicts at these rising times count towards closing an incident."""
+    return float(np.minimum(np.diff(times), LONGEST_STEP_S).sum())
 
 
 def _outcomes(case: Case, ordered: Batch, start: Model) -> Iterator[Outcome]:
@@ -137,7 +138,7 @@ def _outcomes(case: Case, ordered: Batch, start: Model) -> Iterator[Outcome]:
             open_km = change.offset_km or 0.0
         if now.is_integer():
             next_up = (times > now) & (times < now + CLEARING_S + LONGEST_STEP_S)
-            if are_clearing(times[next_up & (resolutions_km <= open_km)]):
+            if clean_seconds(times[next_up & (resolutions_km <= open_km)]) >= CLEARING_S:
                 yield engine.tick(empty_batch(), start, long_after, long_after)[0]
                 engine, open_km = Engine(), 0.0
             lesson = next(lessons)

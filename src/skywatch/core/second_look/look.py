@@ -18,7 +18,8 @@ from msgspec.structs import replace
 
 from skywatch.base.jit import Array
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.outcome import IncidentChange
+from skywatch.core.engine.judging.incidents import CLEARING_S
+from skywatch.core.engine.outcome import Found, IncidentChange
 from skywatch.core.engine.sequencing.records import SETTLE_S
 from skywatch.core.intake.records import RECEPTION, Batch
 from skywatch.core.learning.teacher import Calibrator
@@ -28,7 +29,7 @@ from skywatch.core.second_look.case import (
     Case,
     Episode,
     Lesson,
-    are_clearing,
+    clean_seconds,
     hear,
     timeless,
     verdicts_of,
@@ -58,9 +59,7 @@ class Recorded(Protocol):
         """Run a step of the look, once no live work needs the processor."""
 
 
-async def take(
-    look: Look, recorded: Recorded, model: Model
-) -> AsyncIterator[tuple[IncidentChange, Case]]:
+async def take(look: Look, recorded: Recorded, model: Model) -> AsyncIterator[tuple[Found, Case]]:
     """The spoofs that the look finds and no verdict has told of, each with its case."""
     start, hearings, listening = timeless(model), Hearings(), Listened(look.since, look.until)
     async for batch in recorded.batches(None):
@@ -135,13 +134,13 @@ class _Study:
                 return True
         return False
 
-    def accuse(self, aircraft: int, issued: pa.Table) -> list[tuple[IncidentChange, Case]]:
+    def accuse(self, aircraft: int, issued: pa.Table) -> list[tuple[Found, Case]]:
         """Its untold episodes. They come from the case alone, just as in a replay."""
         issued = issued.filter(pc.field("aircraft") == f"{aircraft:06x}")
         alerts, clean = self.suspects[aircraft].values(), confirmed(issued, self._look.until)
         # After a clearing, what the look took for more of the same spoof may be another.
         first = min(each.spoofed_from or each.time for each in alerts)
-        was_cleared = are_clearing(clean[clean[:, 0] > first, 0])
+        was_cleared = clean_seconds(clean[clean[:, 0] > first, 0]) >= CLEARING_S
         if not was_cleared and all(was_told(each, each.time, issued) for each in alerts):
             return []
         receptions = self._input.receptions
@@ -157,7 +156,7 @@ class _Study:
             case = replace(case, left_out=left_out)
             news = self._news(case, own, issued)
         return [
-            (each.alert(*cause_of(each, issued), ending_of(each, issued)), case) for each in news
+            (each.alert(*cause_of(each, issued), *ending_of(each, issued)), case) for each in news
         ]
 
     def _news(self, case: Case, own: Batch, issued: pa.Table) -> list[Episode]:

@@ -1,16 +1,18 @@
 """Compares a look's episode with the verdicts that its aircraft was given at the time."""
 
+import math
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from skywatch.base import edition
 from skywatch.base.jit import Array
-from skywatch.core.engine.judging.incidents import UNHEARD_S
+from skywatch.core.engine.judging.incidents import CLEARING_S, UNHEARD_S
 from skywatch.core.engine.outcome import IncidentChange
 from skywatch.core.engine.sequencing.outvoting import CROWD
 from skywatch.core.intake.repeats import SAME_S
-from skywatch.core.second_look.case import Ending, Episode, are_clearing
+from skywatch.core.second_look.case import Ending, Episode, clean_seconds
 
 
 def is_news(episode: Episode, issued: pa.Table) -> bool:
@@ -43,19 +45,24 @@ def confirmed(issued: pa.Table, until: float) -> Array:
     return np.column_stack([clean["time"].to_numpy(), clean["resolution_km"].to_numpy()])
 
 
-def ending_of(episode: Episode, issued: pa.Table) -> Ending | None:
-    """How its incident would have closed by now, going by the look's verdicts and the issued."""
+def ending_of(episode: Episode, issued: pa.Table) -> tuple[Ending | None, float]:
+    """How its incident would have closed by now, going by the look's verdicts and the issued.
+
+    If it would not have, this also gives the clean time that it would have counted.
+    """
     if edition.in_force < 4:  # whose scorers would take that closing for the open incident's
-        return None
+        return None, 0.0
     later = issued.filter(pc.field("seq").is_valid() & (pc.field("time") > episode.until))
     times, is_suspect = later["time"].to_numpy(), pc.equal(later["verdict"], "suspect").to_numpy()
     resumed = times[is_suspect].min(initial=episode.next_since)
     is_fine = later["resolution_km"].to_numpy() <= (episode.last_alert.offset_km or 0.0)
     clean = np.union1d(episode.clean_times, times[is_fine])
-    if are_clearing(clean[clean < resumed]):
-        return "cleared"
+    if (clean_s := clean_seconds(clean[clean < resumed])) >= CLEARING_S:
+        return "cleared", 0.0
     heard = np.union1d([episode.until, *episode.clean_times], times[times <= resumed])
-    return "unheard" if (np.diff(heard) > UNHEARD_S).any() else None
+    if (np.diff(heard) > UNHEARD_S).any():
+        return "unheard", 0.0
+    return None, clean_s if resumed == math.inf else 0.0
 
 
 def cause_of(episode: Episode, issued: pa.Table) -> tuple[str, float]:

@@ -54,4 +54,5 @@ async def is_found_again(history: History, finding: Finding) -> bool:
             listened.add(batch.uptimes)
     episodes = hear(case, Batch(in_order_of_sending(copies), listened.spans()), start)
     alert = finding.alert
-    return any(each.alert(alert.verdict_id, alert.time, alert.ending) == alert for each in episodes)
+    given = alert.verdict_id, alert.time, alert.ending, alert.clean_s  # by the issued verdicts
+    return any(each.alert(*given) == alert for each in episodes)

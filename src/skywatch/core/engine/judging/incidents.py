@@ -25,7 +25,7 @@ from skywatch.core.engine.judging.distances import surface_m
 from skywatch.core.engine.judging.reasons import confirms
 from skywatch.core.engine.judging.records import Aircraft, Incident
 from skywatch.core.engine.judging.timing.honest import LEAST_ERROR_M
-from skywatch.core.engine.outcome import IncidentChange, Verdict, VerdictRow
+from skywatch.core.engine.outcome import Found, IncidentChange, Verdict, VerdictRow
 
 UNHEARD_S = 1800.0
 LEAST_OFFSET_KM = 1e-3 * LEAST_ERROR_M
@@ -159,12 +159,12 @@ def recall(incident: Record, told: IncidentChange) -> None:
     incident["told_claim"] = told.lat is not None
 
 
-def adopt(incident: Record, found: IncidentChange, issued: float) -> int:
+def adopt(incident: Record, found: Found, issued: float) -> int:
     """Open an incident for a spoof that a second look found. Returns its `began`."""
     since, until = found.spoofed_from or found.time, found.spoofed_until or found.time
     _open_found(incident, since, until, float(issued))
     recall(incident, replace(found, renewed=None))
-    incident["confirmed"] = found.confidence == "confirmed"
+    incident["confirmed"], incident["clean_s"] = found.confidence == "confirmed", found.clean_s
     return int(incident["began"])
 
 

@@ -14,7 +14,7 @@ from skywatch.core.engine.sequencing.records import NONE, Aircraft, Vote
 
 _VOTE_LASTS_S = 60.0
 _CHARACTERS = (1 << 48) - 1
-_SPACES = 0x820820820820
+_SPACE, _SPACES = 0x20, 0x820820820820
 
 
 @kernel
@@ -40,6 +40,8 @@ def elect(
     callsign = body & _CHARACTERS
     if callsign in (0, _SPACES):
         return standing
+    while callsign >> 42 == _SPACE:  # as it is shown, so that a fleet's prefix matches it
+        callsign = callsign << 6 & _CHARACTERS | _SPACE
     _cast(votes, receiver, callsign, time)
     needed = max(_count(votes, standing, time) + 1, CROWD if standing and crowded else 0)
     return callsign if _count(votes, callsign, time) >= needed else standing
