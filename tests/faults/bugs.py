@@ -186,14 +186,14 @@ BUGS = {
         "crash-every-scorer",
         "live/gateway/verdicts.py",
         '"delayed": self._delayed,',
-        '"delayed": not through,',
+        '"delayed": not sent.through,',
     ),
     "scorers never say partial": Bug(
         "partial is shown",
         "crash-ingest",
         "live/scoring/pacer.py",
-        "len({self.domains.get(i, i) for i in behind}))",
-        "0)",
+        "len(lagging), standings)",
+        "0, standings)",
     ),
     "partial counts as delayed": Bug(
         "an ingest node delays nobody (speed)",
@@ -234,9 +234,9 @@ BUGS = {
     "a lost data centre counts as two failures": Bug(
         "a lost data centre is only partial (speed)",
         "dc1-is-cut-off",
-        "live/scoring/state.py",
-        "due.lagging > 1",
-        "due.lagging > 0",
+        "live/scoring/scorer.py",
+        "lacks.places({**inputs.pacer.domains, **lent})",
+        "bytes([0, 0, 255, 255]) * bool(due.lagging)",
         Route.TWICE,
     ),
     "a backlog holds up live verdicts": Bug(

@@ -42,6 +42,8 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     count: int
     parcels: list[int] | bytes = b""  # see recording/parcels.py. Unrelated in `receptions/1`.
     backlog: bool = False  # older receptions are still to come
+    roster: bytes | None = None  # see roster.py. From edition 4, about once a second.
+    held_up: bytes = b""  # the receivers whose frames are overdue, on the way or on this node
 
 
 class _Part(msgspec.Struct, frozen=True, array_like=True):

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from skywatch.base import edition
 from skywatch.base.compression import compress, decompress
 from skywatch.base.packing import pack, unpack
+from skywatch.base.squares import EVERYWHERE
 from skywatch.core.engine.backlogs import Review, Taken
 from skywatch.core.engine.outcome import Found, Outcome, with_verdicts
 from skywatch.formats.narrow_ids import NarrowIds
@@ -70,6 +71,13 @@ class Report(msgspec.Struct, frozen=True):
     only: Taken | None = None  # or just this one has
 
 
+class Lack(msgspec.Struct, frozen=True, array_like=True):
+    """Some places lack messages, beyond those that only one failure domain heard."""
+
+    until: float  # on the scale of `Progress.now`
+    places: bytes  # runs of squares
+
+
 class Progress(msgspec.Struct, frozen=True):
     """Where a shard stands after a tick. The tick's input is what `consumed` has gained."""
 
@@ -80,12 +88,13 @@ class Progress(msgspec.Struct, frozen=True):
     checkpoint: Bookmark  # the newest one saved
     successors: int = 0  # on a seal, which decides nothing: the next generation's shards
     partial_until: float = 0.0  # on the scale of `now`, as is the next
-    overdue_until: float = 0.0
+    overdue_until: float = 0.0  # the end of the last of the `lacks`
     engine: str = "2"  # the version that decided the tick; the first two did not say
     terms: Terms | None = None  # those versions saved none
     report: Report | None = None
     held_from: float = math.inf  # a log may hold input from then on, that no tick has taken
     lent_until: float = 0.0  # till then a stand-in may write a log, whose owner holds older input
+    lacks: list[Lack] = []  # from edition 4
 
     @property
     def review(self) -> Review:
@@ -103,9 +112,10 @@ class Progress(msgspec.Struct, frozen=True):
         return self.now < self.partial_until
 
     @property
-    def overdue(self) -> bool:
-        """That is so of several, so a message that more than one heard may be late too."""
-        return self.now < self.overdue_until
+    def lacking(self) -> list[Lack]:
+        """Those that have not ended. Earlier editions do not say where, so that is everywhere."""
+        lacks = self.lacks or [Lack(self.overdue_until, EVERYWHERE)]
+        return [lack for lack in lacks if self.now < lack.until]
 
 
 class SavedTick(msgspec.Struct, frozen=True):

@@ -265,7 +265,7 @@ async def test_clients_that_resume_together_share_work_that_is_done_in_turns(
 async def test_a_backlog_has_statuses_all_through_it_however_quickly_it_is_written(rig):
     gateway, last = await fall_behind(rig, 80, 50)
     rig.shards[1].paused = True
-    await until(gateway.app[GATEWAY].feed.delayed)
+    await until(lambda: gateway.app[GATEWAY].feed.heard(None).delayed)
     reply, sent = await gateway.get("/v1/verdicts", headers={"Last-Event-ID": last}), b""
     while len(sent) < 1 << 20:
         sent += await reply.content.readany()

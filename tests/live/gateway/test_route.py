@@ -37,7 +37,7 @@ async def test_only_what_is_covered_at_its_level_and_on_time_is_clear(rig, monke
     other = at(50.7, 5), at(50.8, 5)
     assert await states(api, *other) == ["clear"]
     rig.shards[0].paused = True
-    await until(api.gateway.app[coverage.GATEWAY].feed.delayed)
+    await until(lambda: api.gateway.app[coverage.GATEWAY].feed.heard(None).delayed)
     assert await states(api, *other) == ["unknown"]
     network.mapping.cancel()
 

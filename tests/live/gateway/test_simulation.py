@@ -350,8 +350,8 @@ SEEDED_BUGS = {
     ),
     "the status speaks for the gateway, not the client": (
         verdicts,
-        "not through or abs(lag_s) > DELAYED_S or stalled",
-        "stalled",
+        "sent.delayed or in_doubt",
+        "feed.stalled() or in_doubt",
     ),
 }
 

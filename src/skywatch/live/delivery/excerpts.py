@@ -40,17 +40,14 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True):
     issued: float
     partial: bool
     successors: int
-    overdue: bool = False
+    overdue: bool = False  # some place lacks messages
+    lacking: list[bytes] = []  # which, as runs of squares. An earlier release does not say.
 
     @classmethod
     def of(cls, progress: Progress) -> Self:
-        return cls(
-            progress.now,
-            progress.issued,
-            progress.partial,
-            progress.successors,
-            progress.overdue,
-        )
+        lacking = [lack.places for lack in progress.lacking]
+        head = progress.now, progress.issued, progress.partial, progress.successors
+        return cls(*head, bool(lacking), lacking)
 
 
 UNKNOWN: Final = Watermark(0.0, 0.0, False, 0)

@@ -72,7 +72,7 @@ def state_of(grade: Grade, limit_km: float) -> str:
 async def coverage(request: web.Request) -> web.Response:
     gateway, maps = request.app[GATEWAY], request.app[MAPS]
     operator = await gateway.operator(request)
-    head: dict[str, Any] = dated(gateway) | {"known": True, "floors_ft": FLOORS_FT}
+    head: dict[str, Any] = dated(gateway, operator.id) | {"known": True, "floors_ft": FLOORS_FT}
     if found := await standing_map(request.app):
         head["time"] = found.time
     else:
@@ -85,7 +85,7 @@ async def coverage(request: web.Request) -> web.Response:
 async def gaps(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     operator, window = await gateway.mark_reader(request), read_query(request, Window)
-    head, known = dated(gateway), gateway.alerts.state.gaps
+    head, known = dated(gateway, operator), gateway.alerts.state.gaps
     head["delayed"] |= request.app[NEWEST].came < head["time"] - STANDS_S
     head["seq"] = gateway.alerts.gaps.last(operator)
     found = [*known.of(operator).values(), *known.lately_ended(operator, head["time"])]

@@ -30,7 +30,8 @@ async def read_evidence(
         began + AFTER_S + JUDGED_BY_S,
     )
     # An idle shard gets past a time without committing a tick that shows it.
-    complete = feed.judged_through() >= judged_by and not feed.partial()
+    heard = feed.heard(operator)
+    complete = heard.through >= judged_by and not (heard.partial or heard.delayed)
     newest: dict[object, dict[str, Any]] = {}  # each message's last revision
     partial = False
     for generation, count in enumerate(node.newest_layout.shard_counts):

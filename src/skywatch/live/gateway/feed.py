@@ -7,10 +7,12 @@ import asyncio
 import contextlib
 import math
 from collections import Counter, deque
+from collections.abc import Iterable
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
+from skywatch.base.squares import EVERYWHERE
 from skywatch.cluster.config import Role
 from skywatch.cluster.logs import shard_log
 from skywatch.cluster.node import Node
@@ -18,12 +20,13 @@ from skywatch.core.engine.outcome import Outcome, with_verdicts
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.steps import Position
 from skywatch.history.archive.ration import Ration
-from skywatch.live.delivery.excerpts import DELAYED_S, UNKNOWN, Excerpt, Part, Query, Watermark
+from skywatch.live.delivery.excerpts import UNKNOWN, Excerpt, Part, Query, Watermark
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.stages import DELIVERY
 from skywatch.live.gateway.absentees import Absentees
 from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.events import Place
+from skywatch.live.gateway.heard import Heard, Places, heard
 from skywatch.live.gateway.limits import limited
 from skywatch.live.gateway.pages import Page, share_out
 from skywatch.storage.log import Log
@@ -52,7 +55,6 @@ class Ring:
         self.now = self.issued = 0.0
         self.due = 0.0  # when to ask for the next, by the event loop's clock
         self.successors = 0
-        self.partial = self.overdue = False
 
     def add(self, page: Page, *, is_watched: bool) -> None:
         """Unless some operator is watched, old pages keep only their watermarks."""
@@ -60,7 +62,6 @@ class Ring:
         self.newest, self.added = page, self.added + 1
         self.last, (self.now, self.issued) = page.last, (page.watermark.now, page.watermark.issued)
         self.successors = page.watermark.successors
-        self.partial, self.overdue = page.watermark.partial, page.watermark.overdue
         while self.pages[0].watermark.issued < self.issued - KEEP_S:
             self.pages.popleft()
         for each in reversed(self.pages):
@@ -96,19 +97,17 @@ class _Summary(NamedTuple):
     newest: float = 0.0
     through: float = 0.0
     ticked_through: float = 0.0  # among those that have ticked
-    overdue: bool = False
 
     @classmethod
     def of(cls, rings: list[Ring]) -> "_Summary":
         issued, through = [ring.issued for ring in rings], [ring.now for ring in rings]
-        ticked, overdue = min(filter(None, through), default=0.0), any(r.overdue for r in rings)
-        return cls(min(issued), max(issued), min(through), ticked, overdue)
+        return cls(min(issued), max(issued), min(through), min(filter(None, through), default=0.0))
 
 
 class Feed:
     def __init__(self, node: Node) -> None:
         self._node, self.now = node, node.now
-        self.absentees = Absentees(node)
+        self.absentees, self._places = Absentees(node), Places(node.registry)
         self.following: dict[Place, Follower] = {}  # the open verdict streams
         self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
         self._backlogs: dict[str, Backlog] = {}
@@ -224,11 +223,15 @@ class Feed:
         """How far behind the slowest shard is, among those that have ticked."""
         return self.now() - self._summary.ticked_through if self._summary.ticked_through else 0.0
 
-    def delayed(self) -> bool:
-        return abs(self.lag_s()) > DELAYED_S or self.stalled() or self._summary.overdue
-
-    def partial(self) -> bool:
-        return any(ring.partial for ring in self.rings)
+    def heard(
+        self, operator: str | None, sent: Iterable[Watermark] | None = None, late_s: float = 0.0
+    ) -> Heard:
+        """In its region, or with None anywhere. A stream gives what it has `sent` of each shard,
+        and for how long that will yet be on its way."""
+        sent = sent or (ring.newest.watermark if ring.newest else UNKNOWN for ring in self.rings)
+        place = self._places.of(operator) if operator else EVERYWHERE
+        through, delayed, partial = heard(sent, place, self.now() + late_s)
+        return Heard(through, delayed or self.stalled(), partial or self.absentees.may_hold_input())
 
     def _neighbours(self) -> int:
         """The gateways of this data centre."""

@@ -65,9 +65,9 @@ class Gateway:
     def alerts_stalled(self) -> bool:
         return self.node.now() - self.heartbeats.through() > _ALERTS_STALL_S
 
-    def alerts_delayed(self) -> bool:
+    def alerts_delayed(self, operator: str | None = None) -> bool:
         """An alert is made with its verdict, so it may be held up whenever that may."""
-        return self.alerts_stalled() or self.feed.delayed()
+        return self.alerts_stalled() or self.feed.heard(operator).delayed
 
     def cut_off(self) -> bool:
         """Whether storage is out of reach. Ticks must have stopped too, or it may just be busy."""

@@ -28,7 +28,7 @@ EVIDENCE_QUEUE = web.AppKey("evidence", Queue)
 async def incidents(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     operator, search = await gateway.mark_reader(request), read_query(request, Search)
-    head = dated(gateway)
+    head = dated(gateway, operator)
     stories: list[Story]
     if request.query:
         async with gateway.patience():
@@ -45,9 +45,8 @@ async def incidents(request: web.Request) -> web.Response:
 @routes.get(INCIDENT)
 async def incident(request: web.Request) -> web.Response:
     gateway, operator, story, alerts = await find(request)
-    return json_response(
-        summary(gateway, operator, story) | {"alerts": alerts, "delayed": gateway.alerts_delayed()}
-    )
+    rest = {"alerts": alerts, "delayed": gateway.alerts_delayed(operator)}
+    return json_response(summary(gateway, operator, story) | rest)
 
 
 @routes.get(INCIDENT + "/evidence")
@@ -68,8 +67,8 @@ async def reading_the_past(gateway: Gateway) -> AsyncIterator[None]:
         raise web.HTTPServiceUnavailable(text=str(error)) from error
 
 
-def dated(gateway: Gateway) -> dict[str, Any]:
-    return {"time": gateway.node.now(), "delayed": gateway.alerts_delayed()}
+def dated(gateway: Gateway, operator: str | None = None) -> dict[str, Any]:
+    return {"time": gateway.node.now(), "delayed": gateway.alerts_delayed(operator)}
 
 
 def summary(gateway: Gateway, operator: str, story: Story) -> dict[str, Any]:

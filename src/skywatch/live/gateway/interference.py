@@ -109,7 +109,7 @@ async def interference(request: web.Request) -> web.Response:
     hours, bands = _hours(span, gateway.node.now()), _bands(span)
     async with gateway.patience():
         (_, cells, counts), hours = await request.app[HOURS].total(hours)
-    head = dated(gateway) | {"since": hours.start, "until": hours.stop}
+    head = dated(gateway, operator.id) | {"since": hours.start, "until": hours.stop}
     table = cells, counts.reshape(-1, COLUMNS // 2, 2)[:, bands].sum(axis=1)
     return await request.app[MAPS].response(request, operator, head, table, describe)
 

@@ -75,8 +75,8 @@ async def traffic(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     own, feed = await gateway.operator(request), gateway.feed
     async with gateway.patience():
-        partial = feed.partial() or feed.absentees.may_hold_input()
-        head = {"time": feed.now(), "delayed": feed.delayed(), "partial": partial}
+        heard = feed.heard(own.id)
+        head = {"time": feed.now(), "delayed": heard.delayed, "partial": heard.partial}
         outcomes = await feed.recent(own.id, STANDS_S)
     verdicts = await asyncio.to_thread(_latest, outcomes, head["time"] - STANDS_S)
     listed = await asyncio.to_thread(_without_fix, outcomes, head["time"] - no_fix.STANDS_S)

@@ -32,7 +32,7 @@ class _Span(msgspec.Struct):
 @routes.get("/v1/statistics.csv")
 async def statistics(request: web.Request) -> web.Response:
     app, gateway = request.app, request.app[GATEWAY]
-    operator, head = (await gateway.operator(request)).id, dated(gateway)
+    head = dated(gateway, operator := (await gateway.operator(request)).id)
     since, until = _period(read_query(request, _Span), head["time"])
     async with gateway.patience(), app[QUEUE].turn(operator):
         digests = await app[INDEX].ask(lambda history: history.digests(since, until))

@@ -8,7 +8,7 @@ from typing import ClassVar
 import msgspec
 
 from skywatch.base import edition
-from skywatch.live.delivery.excerpts import DELAYED_S, Watermark
+from skywatch.live.delivery.excerpts import Watermark
 from skywatch.live.gateway.events import DATA_BYTES, KINDS, Begun, Place, Text, event, event_head
 from skywatch.live.gateway.feed import Feed, Follower
 from skywatch.live.gateway.pages import Page, Share, Tick
@@ -218,27 +218,25 @@ class VerdictStream:
 
     def _least(self) -> Watermark:
         """What holds for every shard, of what has been sent."""
-        now = issued = math.inf
-        partial = overdue = False
-        for cursor in self._cursors:
-            each = cursor.watermark
-            now = each.now if each.now < now else now
-            issued = each.issued if each.issued < issued else issued
-            partial, overdue = partial or each.partial, overdue or each.overdue
-        return Watermark(now, issued, partial, 0, overdue)
+        each = [cursor.watermark for cursor in self._cursors]
+        return Watermark(
+            min(it.now for it in each),
+            min(it.issued for it in each),
+            any(it.partial for it in each),
+            successors=0,
+            overdue=any(it.overdue for it in each),
+        )
 
     def _status(self, *, in_doubt: bool = False) -> bytes:
         """Counts from what this client has been sent, which may be less than the gateway has."""
         feed, now = self._feed, self._feed.now()
-        sent = self._least()
-        through = sent.now
-        lag_s = now + self._behind_s - (through or self._opened)
-        stalled = in_doubt or feed.stalled()
-        self._delayed = not through or abs(lag_s) > DELAYED_S or stalled or sent.overdue
+        sent = feed.heard(self._operator, (c.watermark for c in self._cursors), self._behind_s)
+        lag_s = now + self._behind_s - (sent.through or self._opened)
+        self._delayed = sent.delayed or in_doubt
         self._status_due, self._since_status = now + _STATUS_S, 0
         status = {
             "delayed": self._delayed,
-            "partial": sent.partial or feed.absentees.may_hold_input(),
+            "partial": sent.partial,
             "lag_s": round(max(lag_s, 0.0), 3),
             "stalled": in_doubt or feed.is_better_elsewhere(),
             "time": round(now, 3),

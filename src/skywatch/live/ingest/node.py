@@ -416,12 +416,21 @@ class _Ingest:
         tick = spares.Tick(through, layout.tick_s, self._read_all_at)
         batch, lots = self._spares.sift(batch, tick, relays if may_wait else None)
         more_to_come = awaited.on_beast or awaited.in_spools
+        self._recorder.roster.held_up = awaited.held_up
+        if self._stance.tick % _REPORT_TICKS == 0:
+            self._call_roster(now)
         parcels = self._recorder.add(batch, through, more_to_come, lots)
         self._feeders.close(each for each in self._batcher.dropped if not each.closed)
         for connection in sweep.changed:
             if connection.relay and isinstance(row := connection.sender, int):
                 connection.relay.went_into(self._recorder.with_receiver(parcels, row))
                 self._unacknowledged.add(connection)
+
+    def _call_roster(self, now: float) -> None:
+        feeds, receivers = self._batcher.feeds.all_open()
+        sending = receivers[self._batcher.intake.are_live(feeds, now)]
+        connected = np.append(receivers, self._feeders.roll.receivers)  # with those yet to send
+        self._recorder.roster.call(connected, sending, self._spares.spared)
 
     def _sending_ago(self, seconds: float) -> dict[Connection, bool]:
         return self._gossip.sending_at(self._node.now() - seconds)

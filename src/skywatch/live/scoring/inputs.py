@@ -124,6 +124,7 @@ def read_slice(number: int, payload: bytes, shard: Shard) -> Slice:
     first = float(batch.receptions["server_time"].min(initial=header.through))
     begins = max(first, header.since + 1e-6)
     piece = Slice(number, begins, header.through, batch, header.backlog, oldest=first)
+    piece = piece._replace(roster=header.roster, held_up=header.held_up)
     if not header.backlog:
         return piece
     is_live = batch.receptions["server_time"] > header.through - BEHIND_S

@@ -19,7 +19,7 @@ from dataclasses import dataclass, field, replace
 from typing import Final, NamedTuple
 
 from skywatch.core.intake.records import TICK_S, Batch
-from skywatch.formats.tick import Consumed
+from skywatch.formats.tick import Consumed, Progress
 from skywatch.live.ingest.for_scorers.patience import MOST_PATIENCE_S, SLOW_SPENDING, patience_after
 
 GRACE_S: Final = 0.3
@@ -61,10 +61,25 @@ class Slice(NamedTuple):
     oldest: float = math.inf  # when the first of its receptions was read
     packed: bytes = b""  # in place of its `batch`, while it waits far back in a queue
     packed_receptions: int = 0
+    roster: bytes | None = None  # as in its header, and so is the next
+    held_up: bytes = b""
 
     @property
     def size(self) -> int:
         return len(self.batch.receptions) + self.packed_receptions
+
+
+class Standing(NamedTuple):
+    """How a log stands at a tick."""
+
+    is_behind: bool  # it is silent, or has been passed over
+    is_draining: bool  # it gives old receptions, or has more of them to give
+    roster: bytes | None  # the last that it gave
+    held_up: bytes
+
+    @property
+    def lags(self) -> bool:
+        return self.is_behind or self.is_draining
 
 
 class TickInput(NamedTuple):
@@ -73,12 +88,16 @@ class TickInput(NamedTuple):
     slices: list[Slice]  # by ingest node, then by number
     lagging: int
     """How many failure domains have logs that are far behind, or have a backlog."""
+    logs: Mapping[int, Standing] = {}
+    lacking: bytes = b""  # the places that lack messages, which `lacks.py` works out from those
 
 
 @dataclass
 class _Log:
     taken: Consumed
     backlog: bool = False  # as the last entry taken said
+    roster: bytes | None = None
+    held_up: bytes = b""
     waiting: deque[Slice] = field(default_factory=deque)
     reached: float = 0.0
     oldest: float = math.inf  # of the receptions that a draft has taken
@@ -119,7 +138,15 @@ class _Log:
         taken = self.waiting.popleft()
         through = max(taken.through, self.taken.through)
         self.taken, self.backlog = Consumed(taken.number, through), taken.backlog
+        self.roster = self.roster if taken.roster is None else taken.roster
+        self.held_up = taken.held_up
         return taken
+
+    def standing(self, now: float, clock: float) -> Standing:
+        expected = min(now, clock - BEHIND_S)  # by the clock, as the shard's own lag adds to it
+        overdue = now - STRIDE_S - BEHIND_S  # a restarted node may give all that it held at once
+        is_draining = self.backlog or self.oldest < overdue
+        return Standing(self.is_behind(expected), is_draining, self.roster, self.held_up)
 
     def draft(self) -> "_Log":
         """A copy to take entries from."""
@@ -246,11 +273,19 @@ class Pacer:
                 slices.append(log.take())
                 log.oldest = min(log.oldest, entry.oldest)
         consumed = {ingest: log.consumed for ingest, log in drafts.items()}
-        expected = min(now, clock - BEHIND_S)  # by the clock, as the shard's own lag adds to it
-        overdue = now - STRIDE_S - BEHIND_S  # a restarted node may give all that it held at once
-        draining = {ingest for ingest, log in drafts.items() if log.backlog or log.oldest < overdue}
-        behind = draining | {ingest for ingest, log in drafts.items() if log.is_behind(expected)}
-        return TickInput(now, consumed, slices, len({self.domains.get(i, i) for i in behind}))
+        standings = {ingest: log.standing(now, clock) for ingest, log in drafts.items()}
+        lagging = {self.domains.get(i, i) for i, log in standings.items() if log.lags}
+        return TickInput(now, consumed, slices, len(lagging), standings)
+
+    def standings(self, progress: Progress) -> dict[int, Standing]:
+        """At another writer's tick, which this one has just followed."""
+        return {
+            ingest: log.standing(progress.now, progress.issued)._replace(
+                is_behind=log.taken.through
+                < min(progress.now, progress.issued - BEHIND_S) - _ROUNDING_S
+            )
+            for ingest, log in self._logs.items()
+        }
 
     def _count_patience(self, clock: float, uptime_s: float) -> None:
         """It is given as the shard resumes, spent by holding it up, and ends once on time."""

@@ -33,6 +33,7 @@ from skywatch.live.delivery.routing import Routing
 from skywatch.live.ingest.for_scorers.headroom import Headway
 from skywatch.live.scoring import checkpoints, desk, handover, recovery, reserve, succession
 from skywatch.live.scoring.inputs import Inputs
+from skywatch.live.scoring.lacks import lent_logs
 from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.salvage import Salvage
 from skywatch.live.scoring.standby import Sealed, Standby, check_open
@@ -171,7 +172,7 @@ class Scorer:
         return publisher
 
     async def _lead(self, writer: Writer, state: ShardState, routing: Routing) -> None:
-        node, inputs = self._node, state.inputs
+        node, inputs, lacks = self._node, state.inputs, self._standby.lacks
         await state.models.at(max(state.progress.calibration, 1))
         self._leading = state
         sender = Sender(node.store.bus, self._shard, node.now)
@@ -195,8 +196,10 @@ class Scorer:
             while True:
                 if node.newest_layout is not layout:
                     _follow_layout(inputs, layout := node.newest_layout)
-                    state.has_lent_log = any(map(layout.takes_feeders, layout.lost))
+                    state.has_lent_log = bool(lent := lent_logs(layout))
                 due = await inputs.step(node.now)
+                lacks.note(due.now, due.logs, lent)
+                due = due._replace(lacking=lacks.places({**inputs.pacer.domains, **lent}))
                 judging = due.now
                 await routing.prepare(state.number, state.progress)
                 node.way.claim(node.now() - due.now > LATE_S)

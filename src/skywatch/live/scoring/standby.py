@@ -22,6 +22,7 @@ from skywatch.live.scoring import succession
 from skywatch.live.scoring.checkpoints import FEWEST_TICKS, ask_for_checkpoint, load_local
 from skywatch.live.scoring.effort import Effort
 from skywatch.live.scoring.handover import warn_writer
+from skywatch.live.scoring.lacks import Lacks, lent_logs
 from skywatch.live.scoring.pacer import BEHIND_S
 from skywatch.live.scoring.reserve import keep_a_copy
 from skywatch.live.scoring.salvage import Salvage
@@ -61,6 +62,7 @@ class Standby:
         self.state: ShardState | None = None
         self.diverged: Diverged | FormatError | None = None
         self.salvage: Salvage | None = None
+        self.lacks = Lacks(node.registry)
         rank = node.group.index(node.spec)
         self.duty = Duty(
             node.store.bus,
@@ -217,6 +219,8 @@ class Standby:
                 await self._node.way.give(_PATIENCE_S, unless=self._could_take_over)
                 await state.verify(tick)
                 self._effort.note(before, tick.progress, state.rerun_s)
+                logs = state.inputs.pacer.standings(tick.progress)
+                self.lacks.note(tick.progress.now, logs, lent_logs(self._node.newest_layout))
         await self._load(asking=False)
 
     async def _rest(self) -> bool:

@@ -14,6 +14,7 @@ from typing import Final, Self
 import msgspec
 from prometheus_client import Counter
 
+from skywatch.base import edition
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.outcome import Outcome
@@ -23,7 +24,7 @@ from skywatch.core.engine.snapshot import Keep
 from skywatch.core.intake.records import empty_batch, joined
 from skywatch.core.model.model import ENGINE_VERSION, Model
 from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
-from skywatch.formats.tick import Bookmark, Progress, Report, SavedTick, encode_tick
+from skywatch.formats.tick import Bookmark, Lack, Progress, Report, SavedTick, encode_tick
 from skywatch.history.models.parts import Models
 from skywatch.live.delivery.routing import Routing
 from skywatch.live.scoring.agreement import agree, everyone
@@ -112,6 +113,10 @@ class ShardState:
         held_from = min([due.now, *(read.through for read in due.consumed.values())])
         lent_until = due.now + RETURN_S if self.has_lent_log else last.lent_until
         is_held = due.lagging or due.now < lent_until
+        lacks = [
+            each for each in last.lacking if each.places != due.lacking and due.now < each.until
+        ]
+        lacks += [Lack(judged_by, due.lacking)] * bool(due.lacking)
         return Progress(
             due.now,
             max(clock, due.now, self.progress.issued),
@@ -119,11 +124,12 @@ class ShardState:
             self.models.current[0],
             self.bookmark,
             partial_until=judged_by if due.lagging > 0 else last.partial_until,
-            overdue_until=judged_by if due.lagging > 1 else last.overdue_until,
+            overdue_until=judged_by if due.lacking else last.overdue_until,
             engine=ENGINE_VERSION,
             report=report,
             held_from=min(held_from, last.held_from) if is_held else held_from,
             lent_until=lent_until,
+            lacks=lacks if edition.in_force >= 4 else [],
         )
 
     async def decide(

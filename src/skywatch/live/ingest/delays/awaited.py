@@ -7,6 +7,9 @@ has read all that came, so each way of being held up has a sign of its own.
 from collections.abc import Callable
 from pathlib import Path
 
+import numpy as np
+
+from skywatch.base.jit import Array
 from skywatch.cluster.clock import uptime
 from skywatch.core.intake.records import Batch
 from skywatch.live.ingest.batching.batcher import Batcher
@@ -30,18 +33,19 @@ class Awaited:
         """`sending` is as for `Resends`."""
         self.on_beast = False  # so a silent Beast connection may hold frames
         self.in_spools = False
+        self.held_up: Array = np.zeros(0, np.int64)  # receivers, even if too few for those two
         self.spools = Spools(folder, uptime())
         self._batcher, self._probe, self._resends = (
             batcher,
             PartitionProbe(feeders),
             Resends(sending),
         )
-        self._congestion, self._flows = Congestion(), Flows()
+        self._congestion, self._flows, self._is_cut = Congestion(), Flows(), False
 
     def note_silences(self, cluster_time: float, *, connected: bool) -> None:
         """Call it each tick, before the sockets are read. `connected` is to a majority."""
         self._resends.note_clock(uptime(), cluster_time)
-        cut_s = self._probe.cut_for_s()
+        self._is_cut = bool(cut_s := self._probe.cut_for_s())
         self.on_beast = self._resends.are_awaited(uptime(), connected=connected, cut_s=cut_s)
 
     def note_sweep(self, sweep: Sweep, batch: Batch, *, records: bool) -> None:
@@ -54,3 +58,18 @@ class Awaited:
         closed = (int(each.sender) for each in sweep.changed if each.relay and each.closed)
         records &= not batcher.is_thawing
         self.in_spools = self.spools.are_awaited(closed, now, records=records)
+        self.held_up = self._held_up(now)
+
+    def _held_up(self, now: float) -> Array:
+        """If most stop and still answer probes, the sky has emptied. A few may be in a queue."""
+        batcher = self._batcher
+        feeds, receivers = batcher.feeds.all_open()
+        if batcher.is_thawing:
+            return receivers
+        stopped, sending = self._flows.stopped(feeds, now), self._flows.sending(feeds, now)
+        if len(stopped) > len(sending) and not (self.on_beast or self._is_cut):
+            stopped = stopped[:0]
+        silent, others = map(batcher.feeds.receivers.take, (stopped, sending))
+        silent = silent[~np.isin(silent, others, kind="table")]  # it may have dialled again
+        awaited = np.array([*self._resends.receivers, *self.spools.left], np.int64)
+        return np.concatenate([silent, awaited, np.flatnonzero(self._congestion.late)])

@@ -23,6 +23,7 @@ _NOBODY = np.zeros(0, np.intp)
 class Congestion:
     def __init__(self) -> None:
         self.lasted_s = 0.0  # 0 while there is none
+        self.late: Array = np.zeros(0, bool)  # by receiver, even while they are too few for that
         self._flags: Array = np.zeros(0, np.uint8)  # of each receiver's last copy
         self._heard: Array = np.zeros(0)  # when that came
         self._since = math.inf
@@ -42,7 +43,8 @@ class Congestion:
         is_held_up[self._held_up(sweep, now) if sweep else []] = True
         thinned = thinned[thinned < len(self._heard)]
         is_held_up[thinned[self._flags[thinned] & CLOCKED == 0]] = True
-        late = np.count_nonzero(is_held_up | (is_heard & (self._flags & _LATE == _LATE)))
+        self.late = is_held_up | (is_heard & (self._flags & _LATE == _LATE))
+        late = np.count_nonzero(self.late)
         is_congested = late >= _FEWEST and late > _SHARE * np.count_nonzero(is_heard | is_held_up)
         self._since = min(self._since, now - LIVE_S) if is_congested else math.inf
         self.lasted_s = max(now - self._since, 0.0)

@@ -10,6 +10,7 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.core.intake.lag import LIVE_S
+from skywatch.live.ingest.delays.resends import AFTER_CUT_S
 
 COLLAPSED: Final = 0.5
 """Of its usual flow. Aircraft do not leave a receiver's view so fast."""
@@ -25,11 +26,12 @@ _FLOW = np.dtype(
         ("since", "f8"),  # it has sent without a break
         ("owed_s", "f8"),
         ("usual", "f8"),  # frames a second
+        ("latest", "f8"),  # the same, in the last span that it sent throughout
         ("frames", "f8"),  # in this span
         ("spans", "f4", _SPANS),  # the frames of each that it sent throughout, or NaN
     ]
 )
-_UNHEARD = np.array([(-np.inf, np.inf, 0, 0, 0, np.nan)], _FLOW)
+_UNHEARD = np.array([(-np.inf, np.inf, 0, 0, 0, 0, np.nan)], _FLOW)
 
 
 class Flows:
@@ -55,13 +57,23 @@ class Flows:
         flows["frames"][feeds] += frames[feeds]
         return np.flatnonzero((flows["owed_s"] > OWED_S) & (flows["heard"] > now - LIVE_S))
 
+    def sending(self, feeds: Array, now: float) -> Array:
+        return np.asarray(feeds[self._flows["heard"][feeds] > now - LIVE_S])
+
+    def stopped(self, feeds: Array, now: float) -> Array:
+        """Those of these open feeds that were busy, and fell silent all at once."""
+        flows = self._flows
+        is_busy = np.minimum(flows["usual"][feeds], flows["latest"][feeds]) >= BUSY_FRAMES_PER_S
+        silent_s = now - flows["heard"][feeds]
+        return np.asarray(feeds[is_busy & (silent_s > LIVE_S) & (silent_s < AFTER_CUT_S)])
+
     def _end_span(self) -> None:
         """The usual flow is a median, so that a burst of backlog does not raise it."""
         flows, began = self._flows, self._span * _SPAN_S
         is_whole = (flows["since"] < began) & (flows["heard"] > began + _SPAN_S - LIVE_S)
         flows["spans"][:, self._span % _SPANS] = np.where(is_whole, flows["frames"], np.nan)
-        flows["frames"] = 0
         rows = np.flatnonzero(is_whole)
+        flows["latest"][rows], flows["frames"] = flows["frames"][rows] / _SPAN_S, 0
         spans = np.sort(flows["spans"][rows])
         known = np.count_nonzero(~np.isnan(spans), axis=1)
         middle = spans[np.arange(len(rows)), (known - 1) // 2]

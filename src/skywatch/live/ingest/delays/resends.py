@@ -68,6 +68,11 @@ class Resends:
         self._was_cut &= bool(self._silent)
         return any(min(each.unheard_s, now - self._out_at) < DEAD_S for each in self._silent)
 
+    @property
+    def receivers(self) -> list[int]:
+        """Those behind the connections that are waited for."""
+        return [receiver for each in self._silent for receiver in each.feeds]
+
     def note_congestion(self, now: float, lasted_s: float) -> None:
         """Call it each tick. A full queue drops packets, so once it ends each is heard out."""
         if lasted_s:

@@ -29,11 +29,11 @@ class Spools:
         self._file, self._saved = folder / "spools", set[int]()
         with contextlib.suppress(OSError, FormatError):
             self._saved = unpack(_FORMAT, self._file.read_bytes(), set[int])
-        self._left, self._unwell_at = {*self._saved}, now
+        self.left, self._unwell_at = {*self._saved}, now
 
     async def save(self, connected: set[int]) -> None:
         """For the next run, to which those that are `connected` will have left too."""
-        if (receivers := self._left | connected) != self._saved:
+        if (receivers := self.left | connected) != self._saved:
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(write_private, self._file, pack(_FORMAT, receivers))
                 self._saved = receivers
@@ -41,13 +41,13 @@ class Spools:
     def are_awaited(self, closed: Iterable[int], now: float, *, records: bool) -> bool:
         """Call it each tick, with the receivers whose relays have just closed."""
         if not records:
-            self._left.update(closed)
+            self.left.update(closed)
             self._unwell_at = now
         elif now > self._unwell_at + REDIAL_S:
-            self._left.clear()
-        return bool(self._left)
+            self.left.clear()
+        return bool(self.left)
 
     def hear(self, reports: Iterable[Report]) -> None:
         """One that is sending live frames to any node has delivered its spool."""
-        for report in reports if self._left else ():
-            self._left.difference_update(np.flatnonzero(np.unpackbits(report.connected)).tolist())
+        for report in reports if self.left else ():
+            self.left.difference_update(np.flatnonzero(np.unpackbits(report.connected)).tolist())

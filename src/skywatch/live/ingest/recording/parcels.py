@@ -23,6 +23,7 @@ import numpy as np
 from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
+from skywatch.live.ingest.recording.roster import Roster
 from skywatch.live.ingest.recording.spares import Lot, Spares
 
 FRESH_S: Final = 2.0
@@ -100,6 +101,9 @@ class Parcel:
     def is_fresh(self, through: float) -> bool:
         return not self.backlog and self.time > through - FRESH_S
 
+    def is_old(self, through: float) -> bool:
+        return self.is_due(through) and not self.is_fresh(through)
+
     def is_due(self, through: float) -> bool:
         return self.backlog or (self.time <= through and not self.lot)
 
@@ -127,7 +131,7 @@ class Parcels:
         self.is_held_back, self._ticks_held_back = False, 0
         self.stands_in = False  # for a lost machine, whose disk has the parcels that this one lacks
         self.shards = 1
-        self.spares = Spares()
+        self.spares, self.roster = Spares(), Roster()
         self.pace = 1.0  # of a backlog, as far as the shards have time for it
         self.owed_from = math.inf  # a backlog from after then waits for receipts that are coming
         self.holds_all = False  # without giving the log a moment to take it
@@ -198,6 +202,7 @@ class Parcels:
 
     def _follow(self, last: Header) -> None:
         self._last, self.through = last, max(self.through, last.through)
+        self.roster.forget_told()
         self._next = max(self._next, next_parcel(last))
 
     def add(
@@ -324,7 +329,8 @@ class Parcels:
     @property
     def has_news(self) -> bool:
         """Whether the log needs an entry. Otherwise a watermark will do."""
-        return bool(self._waiting) or self._more_to_come or self._last.backlog
+        has_receptions = bool(self._waiting) or self._more_to_come or self._last.backlog
+        return has_receptions or (self.roster.has_news and not self.stands_in)
 
     @property
     def disk_is_sound(self) -> bool:
@@ -392,10 +398,14 @@ class Parcels:
         batch = self._with_true_uptimes(whole, [*passed, *self._lost.values()])
         first_id, count = self._last.first_id + self._last.count, len(batch.receptions)
         backlog = bool(passed) or self._more_to_come
-        return Header(self._last.through, plan.through, first_id, count, parcels, backlog), batch
+        old = {n: it.receivers for n, it in plan.waiting.items() if it.is_old(plan.through)}
+        told = (None, b"") if self.stands_in else self.roster.tell(old)
+        span = self._last.through, plan.through, first_id, count
+        return Header(*span, parcels, backlog, *told), batch
 
     def note_committed(self, header: Header, numbers: list[int]) -> None:
         self._last = header
+        self.roster.note_committed(header)
         for number in numbers:
             del self._waiting[number]
             self._unheld.pop(number, None)

@@ -91,6 +91,11 @@ class Spares:
         missed = self._receivers["missed"]
         return np.where(missed <= self._receivers["proved"], missed, -math.inf)
 
+    @property
+    def spared(self) -> Array:
+        """The receivers whose latest copies were left to another node."""
+        return np.flatnonzero(self._receivers["dropped"] > self.through - WAIT_S - LONG_WAIT_S)
+
     def hear(self, receipts: Array, follows: Array | bool = False) -> None:
         """`follows` is whether their maker is first for each one's receiver, all else equal."""
         self._receipts.add(receipts, self.through)

@@ -1,0 +1,32 @@
+"""What an ingest node's log says of its receivers, so that shards can tell whose frames they lack.
+
+Both the roster and the set of those that are held up have a byte for each row of the registry.
+"""
+
+from enum import IntEnum
+
+import numpy as np
+
+from skywatch.base.compression import compress, decompress
+from skywatch.base.jit import Array
+
+
+class Feeding(IntEnum):
+    """How a receiver feeds one node."""
+
+    NOT = 0
+    IDLE = 1  # it is connected, and has sent nothing live just now
+    SPARE = 2  # it is sending, and another node's log has its copies
+    LIVE = 3
+
+
+def encode_rows(values: Array) -> bytes:
+    """Equal values give equal bytes, however many zeros follow. Those are empty if all are zero."""
+    rows = values.astype(np.uint8).tobytes().rstrip(b"\0")
+    return compress(rows) if rows else b""
+
+
+def decode_rows(encoded: bytes, count: int) -> Array:
+    """The first so many."""
+    rows = decompress(encoded) if encoded else b""
+    return np.frombuffer(rows[:count].ljust(count, b"\0"), np.uint8)

@@ -1,0 +1,64 @@
+"""What has been heard and judged, for a place and a time. Every answer asks here."""
+
+import asyncio
+import functools
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import shapely
+
+from skywatch.base import squares
+from skywatch.cluster.registry import Registry
+from skywatch.formats.regions import region_polygons
+from skywatch.live.delivery.excerpts import DELAYED_S, Watermark
+
+_STEP_DEGREES = 0.1  # along a border
+
+_overlap = functools.lru_cache(maxsize=4096)(squares.overlap)
+
+
+class Heard(NamedTuple):
+    """The last two are as in a status."""
+
+    through: float  # the slowest shard's watermark, or 0 if that is unknown
+    delayed: bool
+    partial: bool
+
+
+def heard(shards: Iterable[Watermark], place: bytes, time: float) -> Heard:
+    """Takes each shard's newest watermark at that time, and the runs of the place's squares."""
+    through, lacks, partial = math.inf, False, False
+    for each in shards:
+        through, partial = min(through, each.now), partial or each.partial
+        if each.overdue and not lacks:
+            lacks = any(_overlap(runs, place) for runs in each.lacking or [squares.EVERYWHERE])
+    return Heard(through, lacks or abs(time - through) > DELAYED_S, partial)
+
+
+class Places:
+    """The squares of each operator's region. A large one takes a while, so a thread finds them."""
+
+    def __init__(self, registry: Registry) -> None:
+        self._registry = registry
+        self._found: dict[str, tuple[msgspec.Raw, asyncio.Task[bytes]]] = {}
+
+    def of(self, operator: str) -> bytes:
+        """Until they are known, it may be anywhere."""
+        region, found = self._registry.all_operators[operator].region, self._found.get(operator)
+        if not found or found[0] is not region:
+            finding = asyncio.create_task(asyncio.to_thread(squares_of, region))
+            found = self._found[operator] = region, finding
+        return found[1].result() if found[1].done() else squares.EVERYWHERE
+
+
+def squares_of(region: msgspec.Raw) -> bytes:
+    area = shapely.multipolygons(region_polygons(region))
+    shapely.prepare(area)
+    lat, lon = np.indices(squares.SHAPE).reshape(2, -1) - [[89.5], [179.5]]
+    touched = shapely.intersects_xy(area, lon, lat)
+    lon, lat = shapely.get_coordinates(shapely.segmentize(shapely.boundary(area), _STEP_DEGREES)).T
+    touched[squares.squares_at(lat, lon)] = True
+    return squares.as_runs(touched)

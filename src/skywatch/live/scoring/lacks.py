@@ -1,0 +1,116 @@
+"""Where a shard may lack messages, beyond those that only one failure domain heard.
+
+It goes by receivers. One is *covered* while some log that keeps up brings its frames, and is
+otherwise *owed* by each lagging log that it fed. A place lacks messages if it is within reach of:
+
+- receivers that are owed by logs of two domains, since a message may have come to just those; or
+- a district where most receivers are held up on their way to nodes that are well.
+"""
+
+import math
+from collections.abc import Collection, Mapping
+from typing import Final
+
+import numpy as np
+
+from skywatch.base import squares
+from skywatch.base.jit import Array
+from skywatch.base.spreading import failure_domains
+from skywatch.cluster.config import Layout
+from skywatch.cluster.registry import Registry
+from skywatch.core.intake.records import TICK_S
+from skywatch.formats.roster import Feeding, decode_rows
+from skywatch.live.ingest.delays.spools import REDIAL_S
+from skywatch.live.scoring.pacer import STRIDE_S, Standing
+
+REACH_KM: Final = 480.0
+"""No receiver hears further."""
+DISTRICTS_KM: Final = 100.0, 350.0
+"""Around a receiver that is held up: one size for a dense crowd, and one for a sparse one."""
+MAJORITY: Final = 3
+"""By which those held up in a district outnumber those on time. Lone slow feeders seldom do."""
+
+
+class Lacks:
+    """It outlasts tenures, and a standby keeps it too, since a gap shows only while it opens."""
+
+    def __init__(self, registry: Registry) -> None:
+        self._registry, self._now = registry, 0.0
+        self._squares: Array = np.zeros(0, np.int64)  # by receiver, as are the other arrays
+        self._rosters: dict[int, bytes] = {}  # by log, as are the next two
+        self._gaps_s: dict[int, Array] = {}  # for how long each was uncovered while that log lagged
+        self._owed: dict[int, Array] = {}
+        self._on_time = self._held_up = self._held_from_well = np.zeros(0, bool)
+
+    def note(self, now: float, logs: Mapping[int, Standing], lent: Collection[int]) -> None:
+        """Call it for every tick. The `lent` logs go on without their machines, which are lost."""
+        elapsed_s, self._now = min(max(now - self._now, TICK_S), STRIDE_S), now
+        self._rosters |= {n: log.roster for n, log in logs.items() if log.roster is not None}
+        is_calm = not lent and not any(log.lags or log.held_up for log in logs.values())
+        count = 0 if is_calm else len(self._registry.receivers)
+        covered, sending, held_up, held_from_well = np.zeros((4, count), bool)
+        fed = {}
+        for n, log in ({} if is_calm else logs).items():
+            feeding = decode_rows(self._rosters.get(n, b""), count)
+            held = decode_rows(log.held_up, count) > 0
+            if log.is_behind or n in lent:
+                held |= feeding != Feeding.NOT
+            else:
+                covered |= ((feeding == Feeding.IDLE) | (feeding == Feeding.LIVE)) & ~held
+                sending |= (feeding == Feeding.LIVE) & ~held
+                held_up |= held
+                held_from_well |= held & (not log.lags)
+            if log.lags or n in lent:
+                fed[n] = held | (n not in self._rosters)  # any may feed a node that has not said
+        self._on_time, self._held_up = sending, held_up & ~covered
+        self._held_from_well = held_from_well & ~covered
+        before, self._gaps_s, self._owed = self._gaps_s, {}, {}
+        for n, its_own in fed.items():
+            uncovered, earlier_s = its_own & ~covered, before.get(n, np.zeros(0, np.float32))
+            gaps_s = self._gaps_s[n] = uncovered * np.float32(elapsed_s)
+            gaps_s[: len(earlier_s)] += earlier_s
+            # One that was soon heard elsewhere was hung up on, or has sent it all again there.
+            harmless_s = math.inf if n in lent else 0.0 if logs[n].is_draining else REDIAL_S
+            self._owed[n] = uncovered | (gaps_s > harmless_s)
+
+    def places(self, domains: Mapping[int, str]) -> bytes:
+        """The runs of those squares, as last noted. A log with no domain is on its own."""
+        by_domain: dict[str | int, Array] = {}
+        for n, owed in self._owed.items():
+            if owed.any():
+                by_domain[domains.get(n, n)] = by_domain.get(domains.get(n, n), False) | owed
+        queued = self._queued()
+        if len(by_domain) < 2 and not len(queued):
+            return b""
+        reached = sum(_reach(self._squares_of(owed)).astype(int) for owed in by_domain.values())
+        return squares.as_runs((reached > 1) | _reach(queued))
+
+    def _queued(self) -> Array:
+        """The squares of the receivers that are held up with most of their district."""
+        doubted = self._squares_of(self._held_from_well)
+        is_queued = np.zeros(len(doubted), bool)
+        if len(doubted) and np.count_nonzero(self._held_up) >= MAJORITY:
+            held_up, on_time = map(self._squares_of, (self._held_up, self._on_time))
+            for km in DISTRICTS_KM:
+                if np.any((count := squares.count_around(held_up, km)[doubted]) >= MAJORITY):
+                    is_queued |= count - squares.count_around(on_time, km)[doubted] >= MAJORITY
+        return np.asarray(doubted[is_queued])
+
+    def _squares_of(self, chosen: Array) -> Array:
+        """A receiver that moves gets a new row, so only new ones need placing."""
+        if new := self._registry.receivers[len(self._squares) : len(chosen)]:
+            lat, lon = np.array([(each.lat, each.lon) for each in new]).T
+            self._squares = np.append(self._squares, squares.squares_at(lat, lon))
+        return np.asarray(self._squares[: len(chosen)][chosen])
+
+
+def _reach(sites: Array) -> Array:
+    return squares.count_around(sites, REACH_KM) > 0
+
+
+def lent_logs(layout: Layout) -> dict[int, str]:
+    """Those of the lost machines that took feeders, each with its machine's failure domain."""
+    lost = layout.lost
+    domains = failure_domains(layout.places | {name: it.machine.place for name, it in lost.items()})
+    nodes = ((name, each) for name, it in lost.items() for each in it.nodes)
+    return {each.index: domains[name] for name, each in nodes if "feed" in each.ports}

@@ -1,0 +1,100 @@
+"""The status goes by what each operator lacks."""
+
+import numpy as np
+import pytest
+
+from skywatch.base import edition, squares
+from skywatch.cluster.registry import Change, Receiver, Registry
+from skywatch.formats.roster import Feeding, encode_rows
+from skywatch.live.scoring.lacks import Lacks
+from skywatch.live.scoring.pacer import Standing
+from tests.live.scoring.lacking import CALM_S, REGIONS, START, Fault, World
+
+BEGAN = START + CALM_S
+
+
+def delayed(world, since_s, until_s):
+    """For each operator, the share of its statuses in that span of the faults."""
+    span = [each for time, each in world.statuses if since_s <= time - BEGAN < until_s]
+    return np.mean([[status.delayed for status in each] for each in span], axis=0).tolist()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_late_verdict_is_hidden_and_few_statuses_are_needlessly_delayed(seed):
+    counts = World(seed).run().count_up()
+    assert counts["hidden"] == 0
+    assert counts["needless"] <= 0.01 * counts["lacking nothing"]
+
+
+@pytest.mark.parametrize("kind", ["stall", "queue"])
+def test_a_queue_in_front_of_one_region_shows_there_alone(kind):
+    world = World(1, [Fault(kind, 2, BEGAN, BEGAN + 20)]).run()
+    counts = world.count_up()
+    assert counts["late"] > 20 and counts["hidden"] == 0
+    assert delayed(world, 5, 20) == [0, 0, 1, 0, 0]
+    assert not any(delayed(world, 35, 60))
+
+
+def with_two_nodes_cut():
+    """Only the first region feeds just those two."""
+    world = World(2, [Fault("cut", n, BEGAN, BEGAN + 20) for n in (0, 1)], twice=1, nodes=3)
+    world.near = [{0, 1}, *[{0, 2}, {1, 2}] * 2]
+    return world.run()
+
+
+def test_two_silent_data_centres_delay_only_the_operator_that_fed_just_those():
+    world = with_two_nodes_cut()
+    counts = world.count_up()
+    assert counts["late"] > 20 and counts["hidden"] == 0
+    assert delayed(world, 5, 20) == [1, 0, 0, 0, 0]
+    assert not any(delayed(world, 40, 60))
+
+
+def test_until_an_upgrade_is_finished_they_delay_everybody(monkeypatch):
+    monkeypatch.setattr(edition, "in_force", 3)
+    assert delayed(with_two_nodes_cut(), 5, 20) == [1] * REGIONS
+
+
+def test_two_crashes_delay_nobody_once_the_feeders_have_dialled_elsewhere():
+    world = World(3, [Fault("crash", n, BEGAN, BEGAN + 60) for n in (0, 1)], twice=0, nodes=3).run()
+    assert any(delayed(world, 3, 8)) and not any(delayed(world, 14, 60))
+
+
+def lacking_after_a_move(after_s, *, lent=(), is_draining=False, has_moved=True):
+    """A receiver fed nodes 0 and 1, which are silent, and is heard on node 2 so much later."""
+    registry, fed = Registry(), encode_rows(np.array([Feeding.LIVE]))
+    registry.apply(Change({0: Receiver("a", 50.0, 8.0, 0.0, None)}))
+    lacks, silent = Lacks(registry), Standing(not lent, False, fed, b"")
+    for now in range(after_s):
+        lacks.note(now, {0: silent, 1: silent, 2: Standing(False, False, b"", b"")}, lent)
+    back = Standing(False, True, b"", b"") if is_draining else silent
+    lacks.note(after_s, {0: back, 1: back, 2: Standing(False, False, fed * has_moved, b"")}, lent)
+    return bool(lacks.places({}))
+
+
+def test_silent_nodes_may_hold_a_long_gap_but_not_a_short_one_unless_they_say_so():
+    assert not lacking_after_a_move(8)
+    assert lacking_after_a_move(8, is_draining=True)
+    assert lacking_after_a_move(30)
+
+
+def test_lost_machines_count_for_the_receivers_that_are_still_unheard():
+    assert lacking_after_a_move(30, lent={0, 1}, has_moved=False)
+    assert not lacking_after_a_move(30, lent={0, 1})
+
+
+@pytest.mark.parametrize("lat", [-89.9, -60, 0.2, 47.5, 78.9, 86])
+def test_a_receivers_reach_has_every_place_within_it_and_little_more(lat):
+    rng = np.random.default_rng(0)
+    lats, lons = np.clip(lat + rng.uniform(-9, 9, 50_000), -90, 90), rng.uniform(-180, 180, 50_000)
+    a, b, across = np.radians(lat), np.radians(lats), np.radians(lons - 179.6)
+    km = 6371 * np.arccos(np.sin(a) * np.sin(b) + np.cos(a) * np.cos(b) * np.cos(across))
+    counts = squares.count_around(squares.squares_at(np.full(2, lat), np.full(2, 179.6)), 480)
+    found = counts[squares.squares_at(lats, lons)]
+    assert {*found[km < 480]} == {2} and {*found[km > 1000]} == {0}
+
+
+def test_runs_overlap_only_if_they_share_a_square():
+    rng = np.random.default_rng(0)
+    for one, other in rng.random((500, 2, 12)) < 0.2:
+        assert squares.overlap(*map(squares.as_runs, (one, other))) == (one & other).any()
