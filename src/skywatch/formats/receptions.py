@@ -59,10 +59,21 @@ class _Stored(msgspec.Struct, frozen=True, array_like=True):
     parts: list[_Part | None]  # by shard; None where a slice leaves one out
 
 
+class _FirstHeader(msgspec.Struct, frozen=True, array_like=True):
+    """In `receptions/1`, a field that has gone follows these."""
+
+    since: float
+    through: float
+    first_id: int
+    count: int
+    parcels: list[int] | bytes = b""
+    backlog: bool = False
+
+
 class _FirstStored(msgspec.Struct, frozen=True, array_like=True):
     """In `receptions/1`, each array is its records' byte planes, compressed as one."""
 
-    header: Header
+    header: _FirstHeader
     uptimes: memoryview
     parts: list[memoryview]
 
@@ -118,7 +129,8 @@ def encode_entry(header: Header, batch: Batch, shards: int) -> bytes:
 
 def decode_header(payload: bytes) -> Header:
     """Decompresses nothing."""
-    return _open(payload).header
+    header = _open(payload).header
+    return header if isinstance(header, Header) else Header(*msgspec.structs.astuple(header))
 
 
 def decode_uptimes(payload: bytes) -> Array:

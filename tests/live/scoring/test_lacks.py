@@ -64,11 +64,14 @@ def lacking_after_a_move(after_s, *, lent=(), is_draining=False, has_moved=True)
     """A receiver fed nodes 0 and 1, which are silent, and is heard on node 2 so much later."""
     registry, fed = Registry(), encode_rows(np.array([Feeding.LIVE]))
     registry.apply(Change({0: Receiver("a", 50.0, 8.0, 0.0, None)}))
-    lacks, silent = Lacks(registry), Standing(not lent, False, fed, b"")
+    lacks, silent = Lacks(registry), Standing(not lent, False, 0, (0, fed), b"")
     for now in range(after_s):
-        lacks.note(now, {0: silent, 1: silent, 2: Standing(False, False, b"", b"")}, lent)
-    back = Standing(False, True, b"", b"") if is_draining else silent
-    lacks.note(after_s, {0: back, 1: back, 2: Standing(False, False, fed * has_moved, b"")}, lent)
+        lacks.note(
+            now, {0: silent, 1: silent, 2: Standing(False, False, now, (now, b""), b"")}, lent
+        )
+    back = Standing(False, True, after_s, (after_s, b""), b"") if is_draining else silent
+    other = Standing(False, False, after_s, (after_s, fed * has_moved), b"")
+    lacks.note(after_s, {0: back, 1: back, 2: other}, lent)
     return bool(lacks.places({}))
 
 

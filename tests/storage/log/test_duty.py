@@ -288,3 +288,72 @@ def test_a_third_node_takes_over_when_the_other_two_fail(order, gap_s):
 
     for seed in range(5):
         simulate(scenario, seed)
+
+
+class Toilers:
+    """Nodes whose next entry, from 10 s on, takes `work_s`. It may block them, or use a thread."""
+
+    def __init__(self, world, machines, work_s, *, blocks):
+        self.work_s, self.blocks, self.shares, self.done_at = work_s, blocks, [], None
+        self.nodes = {machine: world.spawn(machine, self._serve) for machine in machines}
+        self.writer = None
+
+    def _is_due(self):
+        return now() > 10 and not self.done_at
+
+    async def _serve(self, store):
+        rank, log = "abc".index(store.machine), await store.log("x")
+        duty = Duty(store.bus, log, rank, outpaces=lambda: self._is_due() and not self.blocks)
+        while True:
+            async with duty.tenure() as writer:
+                self.writer = store.machine
+                self.shares.append(writer.share)
+                while True:
+                    with writer.working():
+                        if (is_long := self._is_due()) and self.blocks:
+                            self.nodes[store.machine].process.pause(self.work_s)
+                        await asyncio.sleep(self.work_s if is_long else 0)
+                        await writer.append(b"tick")
+                    self.done_at = self.done_at or (now() if is_long else None)
+                    await asyncio.sleep(0.1)
+
+
+@pytest.mark.parametrize("machines", ["ab", "abc"])
+@pytest.mark.parametrize("blocks", [False, True])
+@pytest.mark.parametrize("work_s", [3, 25, 120])
+def test_any_work_that_ends_is_committed(machines, blocks, work_s):
+    async def scenario(world):
+        toilers = Toilers(world, machines, work_s, blocks=blocks)
+        while not toilers.done_at and now() < 30 + 20 * work_s:
+            await asyncio.sleep(1)
+        return toilers
+
+    for seed in range(2):
+        toilers = simulate(scenario, seed)
+        assert toilers.done_at
+        assert toilers.shares[:2] == [1, 1] and toilers.shares == sorted(toilers.shares)[::-1]
+        assert len(toilers.shares) == 2 or toilers.shares[2] <= 0.5
+
+
+@on_many_seeds
+async def test_a_successor_that_dies_at_long_work_is_replaced_as_fast_as_any(world):
+    toilers = Toilers(world, "ab", 100, blocks=False)
+    while len(toilers.shares) < 5:
+        await asyncio.sleep(0.1)
+    toilers.work_s = 0
+    await asyncio.sleep(1)
+    toilers.nodes[toilers.writer].kill()
+    killed = now()
+    await asyncio.sleep(5)
+    assert toilers.done_at < killed + 1.5
+
+
+@on_many_seeds
+async def test_a_writer_that_was_frozen_gives_no_grace_once_the_log_has_grown(world):
+    pair = await Pair.settled(world)
+    pair.preferred.freeze()
+    await asyncio.sleep(30)
+    pair.standby.kill()
+    pair.preferred.revive()
+    await asyncio.sleep(5)
+    assert pair.tenures == "aba" and pair.longest_pause_s() < 1.6

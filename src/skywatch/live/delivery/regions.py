@@ -40,10 +40,9 @@ class _Region:
         self.digest, self.fleet = digest_of(operator.region), operator.fleet()
         if self.fleet:  # its few rows are tried against the whole
             self.polygons = np.array([shapely.multipolygons(self.polygons)])
-        self.bounds = shapely.bounds(self.polygons)
         shapely.prepare(self.polygons)
         for _ in range(2):  # GEOS builds its index at the second use, which would hold up a tick
-            shapely.intersects_xy(self.polygons, *self.bounds.T[:2])
+            shapely.intersects_xy(self.polygons, *shapely.bounds(self.polygons).T[:2])
 
 
 class Regions:
@@ -64,8 +63,7 @@ class Regions:
         regions = [every[at] for at in plain]
         self._polygons = np.concatenate([np.zeros(0, object), *(r.polygons for r in regions)])
         self._owners = np.array(plain, int).repeat([len(r.polygons) for r in regions])
-        bounds = np.concatenate([np.zeros((0, 4)), *(r.bounds for r in regions)])
-        self._bounds = bounds.astype("f4").T[:, :, None].copy()
+        self._boxes = shapely.STRtree(self._polygons)
         self.digest = digest_of_all({name: each.digest for name, each in self._regions.items()})
 
     @classmethod
@@ -113,10 +111,8 @@ class Regions:
         return Recipients(names, [*starts.tolist(), len(rows)], rows.astype("u4"))
 
     def _containing(self, lat: Array, lon: Array) -> tuple[Array, Array]:
-        """Pairs of operator and point. Trying every box is quicker than building a tree."""
-        west, south, east, north = self._bounds
-        boxed = np.flatnonzero((lon >= west) & (lon <= east) & (lat >= south) & (lat <= north))
-        polygons, points = np.divmod(boxed, max(len(lat), 1))
+        """Pairs of operator and point."""
+        points, polygons = self._boxes.query(shapely.points(lon, lat))
         inside = shapely.intersects_xy(self._polygons[polygons], lon[points], lat[points])
         return self._owners[polygons[inside]], points[inside]
 

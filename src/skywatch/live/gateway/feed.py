@@ -107,7 +107,7 @@ class _Summary(NamedTuple):
 class Feed:
     def __init__(self, node: Node) -> None:
         self._node, self.now = node, node.now
-        self.absentees, self._places = Absentees(node), Places(node.registry)
+        self.absentees, self._places = Absentees(node), Places()
         self.following: dict[Place, Follower] = {}  # the open verdict streams
         self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
         self._backlogs: dict[str, Backlog] = {}
@@ -229,7 +229,8 @@ class Feed:
         """In its region, or with None anywhere. A stream gives what it has `sent` of each shard,
         and for how long that will yet be on its way."""
         sent = sent or (ring.newest.watermark if ring.newest else UNKNOWN for ring in self.rings)
-        place = self._places.of(operator) if operator else EVERYWHERE
+        own = self._node.registry.all_operators.get(operator) if operator else None
+        place = self._places.of(own) if own else EVERYWHERE
         through, delayed, partial = heard(sent, place, self.now() + late_s)
         return Heard(through, delayed or self.stalled(), partial or self.absentees.may_hold_input())
 

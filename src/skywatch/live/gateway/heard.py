@@ -11,7 +11,7 @@ import numpy as np
 import shapely
 
 from skywatch.base import squares
-from skywatch.cluster.registry import Registry
+from skywatch.cluster.registry import Operator
 from skywatch.formats.regions import region_polygons
 from skywatch.live.delivery.excerpts import DELAYED_S, Watermark
 
@@ -41,16 +41,15 @@ def heard(shards: Iterable[Watermark], place: bytes, time: float) -> Heard:
 class Places:
     """The squares of each operator's region. A large one takes a while, so a thread finds them."""
 
-    def __init__(self, registry: Registry) -> None:
-        self._registry = registry
+    def __init__(self) -> None:
         self._found: dict[str, tuple[msgspec.Raw, asyncio.Task[bytes]]] = {}
 
-    def of(self, operator: str) -> bytes:
+    def of(self, operator: Operator) -> bytes:
         """Until they are known, it may be anywhere."""
-        region, found = self._registry.all_operators[operator].region, self._found.get(operator)
+        region, found = operator.region, self._found.get(operator.id)
         if not found or found[0] is not region:
             finding = asyncio.create_task(asyncio.to_thread(squares_of, region))
-            found = self._found[operator] = region, finding
+            found = self._found[operator.id] = region, finding
         return found[1].result() if found[1].done() else squares.EVERYWHERE
 
 

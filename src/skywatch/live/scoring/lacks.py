@@ -30,6 +30,8 @@ DISTRICTS_KM: Final = 100.0, 350.0
 MAJORITY: Final = 3
 """By which those held up in a district outnumber those on time. Lone slow feeders seldom do."""
 
+_ROSTER_STANDS_S: Final = 3.0  # a node that hears nothing writes no entry to renew it
+
 
 class Lacks:
     """It outlasts tenures, and a standby keeps it too, since a gap shows only while it opens."""
@@ -37,7 +39,7 @@ class Lacks:
     def __init__(self, registry: Registry) -> None:
         self._registry, self._now = registry, 0.0
         self._squares: Array = np.zeros(0, np.int64)  # by receiver, as are the other arrays
-        self._rosters: dict[int, bytes] = {}  # by log, as are the next two
+        self._rosters: dict[int, tuple[float, bytes]] = {}  # by log, as are the next two
         self._gaps_s: dict[int, Array] = {}  # for how long each was uncovered while that log lagged
         self._owed: dict[int, Array] = {}
         self._on_time = self._held_up = self._held_from_well = np.zeros(0, bool)
@@ -51,8 +53,10 @@ class Lacks:
         covered, sending, held_up, held_from_well = np.zeros((4, count), bool)
         fed = {}
         for n, log in ({} if is_calm else logs).items():
-            feeding = decode_rows(self._rosters.get(n, b""), count)
-            held = decode_rows(log.held_up, count) > 0
+            told_at, roster = self._rosters.get(n, (-math.inf, b""))
+            is_known = told_at > (-math.inf if n in lent else log.through - _ROSTER_STANDS_S)
+            feeding = decode_rows(roster * is_known, count)
+            held = decode_rows(log.held_up * is_known, count) > 0
             if log.is_behind or n in lent:
                 held |= feeding != Feeding.NOT
             else:
@@ -61,7 +65,7 @@ class Lacks:
                 held_up |= held
                 held_from_well |= held & (not log.lags)
             if log.lags or n in lent:
-                fed[n] = held | (n not in self._rosters)  # any may feed a node that has not said
+                fed[n] = held | (not is_known)  # any may feed a node that has not said
         self._on_time, self._held_up = sending, held_up & ~covered
         self._held_from_well = held_from_well & ~covered
         before, self._gaps_s, self._owed = self._gaps_s, {}, {}

@@ -74,7 +74,8 @@ class Standing(NamedTuple):
 
     is_behind: bool  # it is silent, or has been passed over
     is_draining: bool  # it gives old receptions, or has more of them to give
-    roster: bytes | None  # the last that it gave
+    through: float
+    roster: tuple[float, bytes] | None  # the last that it gave, with that entry's `through`
     held_up: bytes
 
     @property
@@ -96,7 +97,7 @@ class TickInput(NamedTuple):
 class _Log:
     taken: Consumed
     backlog: bool = False  # as the last entry taken said
-    roster: bytes | None = None
+    roster: tuple[float, bytes] | None = None
     held_up: bytes = b""
     waiting: deque[Slice] = field(default_factory=deque)
     reached: float = 0.0
@@ -131,22 +132,27 @@ class _Log:
     def reached_by(self, uptime_s: float) -> float:
         return max((through for at, through in self.arrivals if at <= uptime_s), default=0.0)
 
+    @property
+    def next_through(self) -> float:
+        return self.waiting[0].through if self.waiting else self.reached
+
     def is_behind(self, now: float) -> bool:
-        return (self.waiting[0].through if self.waiting else self.reached) < now - _ROUNDING_S
+        return self.next_through < now - _ROUNDING_S
 
     def take(self) -> Slice:
         taken = self.waiting.popleft()
         through = max(taken.through, self.taken.through)
         self.taken, self.backlog = Consumed(taken.number, through), taken.backlog
-        self.roster = self.roster if taken.roster is None else taken.roster
+        self.roster = self.roster if taken.roster is None else (through, taken.roster)
         self.held_up = taken.held_up
         return taken
 
-    def standing(self, now: float, clock: float) -> Standing:
+    def standing(self, now: float, clock: float, through: float) -> Standing:
+        """`through` is as far as it has anything to give."""
         expected = min(now, clock - BEHIND_S)  # by the clock, as the shard's own lag adds to it
         overdue = now - STRIDE_S - BEHIND_S  # a restarted node may give all that it held at once
-        is_draining = self.backlog or self.oldest < overdue
-        return Standing(self.is_behind(expected), is_draining, self.roster, self.held_up)
+        states = through < expected - _ROUNDING_S, self.backlog or self.oldest < overdue
+        return Standing(*states, self.consumed.through, self.roster, self.held_up)
 
     def draft(self) -> "_Log":
         """A copy to take entries from."""
@@ -159,6 +165,7 @@ class Pacer:
     def __init__(self, now: float, consumed: Mapping[int, Consumed]) -> None:
         self.now = now
         self.domains: Mapping[int, str] = {}  # by ingest node; one left out is on its own
+        self.share = 1.0  # of the usual stride and backlog, that a tick may take
         self._busy_at = -math.inf  # the uptime of the last step at which any log was ahead
         self._holding_up: list[_Log] = []  # the logs that let that step go no further
         self._spending = 1.0  # of their patience, each second
@@ -273,19 +280,16 @@ class Pacer:
                 slices.append(log.take())
                 log.oldest = min(log.oldest, entry.oldest)
         consumed = {ingest: log.consumed for ingest, log in drafts.items()}
-        standings = {ingest: log.standing(now, clock) for ingest, log in drafts.items()}
+        standings = {
+            ingest: log.standing(now, clock, log.next_through) for ingest, log in drafts.items()
+        }
         lagging = {self.domains.get(i, i) for i, log in standings.items() if log.lags}
         return TickInput(now, consumed, slices, len(lagging), standings)
 
     def standings(self, progress: Progress) -> dict[int, Standing]:
         """At another writer's tick, which this one has just followed."""
-        return {
-            ingest: log.standing(progress.now, progress.issued)._replace(
-                is_behind=log.taken.through
-                < min(progress.now, progress.issued - BEHIND_S) - _ROUNDING_S
-            )
-            for ingest, log in self._logs.items()
-        }
+        times = progress.now, progress.issued
+        return {n: log.standing(*times, log.taken.through) for n, log in self._logs.items()}
 
     def _count_patience(self, clock: float, uptime_s: float) -> None:
         """It is given as the shard resumes, spent by holding it up, and ends once on time."""
@@ -314,7 +318,8 @@ class Pacer:
 
     def _budget(self, clock: float, uptime_s: float, now: float) -> int:
         gives_way = now > self.now and clock - self._transit_s - self.now > PROMPT_S
-        return 0 if gives_way and uptime_s < self._backlog_at + BEHIND_S else BACKLOG_RECEPTIONS
+        is_put_off = gives_way and uptime_s < self._backlog_at + BEHIND_S
+        return 0 if is_put_off else math.ceil(BACKLOG_RECEPTIONS * self.share)
 
     def retake(self, ingest: int, last: int, slices: list[Slice]) -> bool:
         """Add a log's entries up to `last` to `slices`. False if some are not here yet."""
@@ -358,7 +363,7 @@ class Pacer:
         due = min([due, *(log.reached for log in logs if log.patience_s > 0)])
         # A stretch with no input, such as an outage, is crossed in one tick.
         resumes = min((log.waiting[0].begins for log in logs if log.waiting), default=due)
-        now = min(due, max(self.now, resumes) + STRIDE_S)
+        now = min(due, max(self.now, resumes) + max(STRIDE_S * self.share, TICK_S))
         return now if now > self.now + _ROUNDING_S else self.now
 
 

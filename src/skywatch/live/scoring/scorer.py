@@ -7,7 +7,8 @@
 """
 
 import asyncio
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from typing import Final
 
 import numpy as np
@@ -45,8 +46,10 @@ from skywatch.storage.log import Log, Trimmed, Writer
 IDLE_TICK_S: Final = 30.0
 """A shard with nothing to judge commits only this often, since every commit is synced to disk."""
 _POLL_S: Final = 0.01
+_LOG_EVERY_S: Final = 60.0
 
 _VERDICTS = Counter("skywatch_verdicts", "Verdicts that this scorer committed", ["verdict", "late"])
+_ERRORS = Counter("skywatch_scorer_errors", "Errors in jobs that no verdict needs", ["job"])
 _LAG = Gauge("skywatch_scorer_lag_seconds", "How far the shard's watermark is behind the clock")
 
 
@@ -75,6 +78,7 @@ class Scorer:
         self._node, self._shard, self._log = node, shard, log
         self._standby = Standby(node, shard, log)
         self._leading: ShardState | None = None
+        self._failed_at: dict[str, float] = {}  # when each side job's error was last logged
         self._departure = succession.Departure(node.store.bus, shard)
 
     async def run(self) -> None:
@@ -197,6 +201,7 @@ class Scorer:
                 if node.newest_layout is not layout:
                     _follow_layout(inputs, layout := node.newest_layout)
                     state.has_lent_log = bool(lent := lent_logs(layout))
+                inputs.pacer.share = writer.share
                 due = await inputs.step(node.now)
                 lacks.note(due.now, due.logs, lent)
                 due = due._replace(lacking=lacks.places({**inputs.pacer.domains, **lent}))
@@ -209,21 +214,38 @@ class Scorer:
                     publisher.idle(state.skip(due, node.now()))
                     training = no_training()
                 else:
-                    tick, training = await state.decide(writer, due, node.now(), routing, report)
+                    with writer.working():
+                        tick, training = await state.decide(
+                            writer, due, node.now(), routing, report
+                        )
                     publisher.add(writer.last, tick)
-                    _count(tick.outcome.verdicts)
-                    stragglers.trace(due, tick.outcome, state.judged_s)
+                    with self._outliving("metrics"):
+                        _count(tick.outcome.verdicts)
+                    with self._outliving("tracing"):
+                        stragglers.trace(due, tick.outcome, state.judged_s)
                 if backlogs := inputs.pacer.backlogs:
                     headway = Headway(self._shard.index, inputs.pacer.kept_up_until, backlogs)
                     await headway.send(node.store.bus)
                 sites = state.models.current.model.sites
-                await sender.send(due.now, sites, training, state.engine.listening.spans)
+                with self._outliving("training"):
+                    await sender.send(due.now, sites, training, state.engine.listening.spans)
                 await looks.answer(state.progress, state.engine)
                 await checkpointer.between_ticks()
                 if self._departure.has_begun:
                     saving.cancel()  # the standby needs the ledger
                 await self._departure.between_ticks(offers, state.bookmark)
                 await handover.stop_if_warned(node.store.bus, warnings)
+
+    @contextmanager
+    def _outliving(self, job: str) -> Iterator[None]:
+        """No verdict needs these jobs, and a successor would meet the same error."""
+        try:
+            yield
+        except Exception:
+            _ERRORS.labels(job).inc()
+            if (now := self._node.now()) > self._failed_at.get(job, 0.0) + _LOG_EVERY_S:
+                self._failed_at[job] = now
+                self._node.log.warning("a side job failed", job=job, exc_info=True)
 
 
 def _follow_layout(inputs: Inputs, layout: Layout) -> None:

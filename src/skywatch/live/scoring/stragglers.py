@@ -44,11 +44,14 @@ class Stragglers:
     def __init__(self, clock: Callable[[], float]) -> None:
         self._clock = clock
         self._taken: deque[_Taken] = deque()  # entries whose messages the engine may still hold
-        self._logged_at = -math.inf
+        self._logged_at = self._now = -math.inf
         self._ticks = 0
 
     def trace(self, due: TickInput, outcome: Outcome, judged_s: float) -> None:
         """Call this as each tick is committed. `judged_s` is the uptime at which it was ready."""
+        while self._taken and self._taken[0].now < self._now - JUDGED_BY_S:
+            self._taken.popleft()
+        self._now = due.now
         booted = (now := self._clock()) - asyncio.get_running_loop().time()
         times = _Times(outcome.issued, booted + judged_s, now, booted)
         heard = (each for each in due.slices if len(each.batch.receptions))
@@ -61,8 +64,6 @@ class Stragglers:
         if self._ticks % _SAMPLED_TICKS == 0:
             rows = np.flatnonzero(firsts)[self._ticks % _SAMPLED_VERDICTS :: _SAMPLED_VERDICTS]
             _SAMPLE.observe(self._spent_s(outcome, rows, times)[1])
-        while self._taken and self._taken[0].now < due.now - JUDGED_BY_S:
-            self._taken.popleft()
 
     def _spent_s(self, outcome: Outcome, rows: Array, times: _Times) -> tuple[Array, Array]:
         """Which of them this writer took in, and a row of those ones' seconds for each stage."""

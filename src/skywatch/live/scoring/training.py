@@ -106,7 +106,8 @@ class Sender:
         self._catching_up = lag_s > STALE_S or (self._catching_up and not caught_up)
         if self._second == told and not caught_up:
             return
-        training, self._held = joined(self._held), []
+        held, self._held = self._held, []  # first, so that an error leaves nothing behind
+        training = joined(held)
         if _is_empty(training) and self._shard.count <= 2:  # then no shard waits for another
             return
         # Every shard knows who was listening, so they take turns to say it.

@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 
 from skywatch.base.rhythm import sleep_in_step
 from skywatch.storage.log.bus import Bus, Inbox
+from skywatch.storage.log.grace import Grace
 from skywatch.storage.log.log import Log
 from skywatch.storage.log.writer import Fenced, Writer
 
@@ -64,6 +65,7 @@ class Duty:
     waits for can have a longer `beat_s`, which stretches every wait and costs an idle cluster less.
     `prepare` is given the log's last entry, and is awaited just before each takeover.
     One that `is_awaited`, by a writer that wants to leave, takes over at once.
+    One that was deposed in the middle of its work gives its successor a `Grace` to finish that.
 
     Standbys tell each other that they are there, and the lowest rank that is ready goes first.
     Those behind it are in reserve: they need not keep up until it, or the writer, has failed.
@@ -106,6 +108,8 @@ class Duty:
         self._outpacing = 0
         self._fencing_until = -math.inf
         self._rival: _Beat | None = None  # the last heartbeat of another writer
+        self._grace = Grace(log)
+        self._beat_at = self._mute_at = -math.inf  # its own last, and the last that ended a silence
 
     @property
     def rival_last(self) -> int | None:
@@ -142,7 +146,7 @@ class Duty:
             self._unheard_tenures += 1
             self._short_tenures += 1
             self._rival, self._ahead = None, {}
-            term = asyncio.timeout(None)
+            term, self._beat_at, self._mute_at = asyncio.timeout(None), _uptime_s(), -math.inf
             beating = asyncio.create_task(self._beat(writer, inbox, term, relieving))
             try:
                 async with _until_deposed(term):
@@ -155,10 +159,22 @@ class Duty:
             finally:
                 writer.fenced = True
                 beating.cancel()
+            now = self._note_beat()
+            working_s = 0.0 if writer.working_since is None else now - writer.working_since
+            was_mute = now < self._mute_at + SILENT_BEATS * self._beat_s
+            self._grace.note_deposed(writer.last, working_s, was_mute=was_mute)
+
+    def _note_beat(self) -> float:
+        """Returns the uptime."""
+        before, self._beat_at = self._beat_at, _uptime_s()
+        if self._beat_at > before + (SILENT_BEATS - 1) * self._beat_s:
+            self._mute_at = self._beat_at
+        return self._beat_at
 
     async def _stand_by(self, inbox: Inbox, calls: Inbox) -> Writer:
         self._silent = self._settled = self._outpacing = 0
         attempt: asyncio.Task[Writer] | None = None
+        self._grace.begin()
         try:
             for beats in itertools.count():
                 if attempt and attempt.done():
@@ -180,6 +196,7 @@ class Duty:
             assert attempt
             return attempt.result()
         finally:
+            self._grace.end()
             if attempt:
                 attempt.cancel()
 
@@ -200,11 +217,12 @@ class Duty:
         if beat and beat.rank != self._rank:
             self._unheard_tenures, self._rival = 0, beat
         excused = (beat and not beat.stalled) or not self._bus.connected
-        self._silent = 0 if excused else self._silent + 1
+        self._silent = 0 if excused or self._grace.excuses_silence else self._silent + 1
         if beat and math.isinf(beat.stalled_s):
             self._silent, self._rival = SILENT_BEATS, None
+            self._grace.end()
         outranked = beat is not None and beat.rank <= self._rank
-        fit = self._is_fit() and not self._turn
+        fit = self._is_fit() and not self._turn and not self._grace.is_given
         self._settled = self._settled + 1 if fit and self._hands_back() and not outranked else 0
         rival, outpaces = self._rival, self._outpaces()
         quicker = fit and rival and (rival.slow or (outpaces and rival.stalled_s < _WAITING_S))
@@ -265,9 +283,12 @@ class Duty:
                 await self._bus.publish(self._subject, heartbeat, redundant=True)
             await sleep_in_step(self._beat_s)
             self._newest(inbox)
+            self._note_beat()
             beats += 1
             if beats == SECURE_BEATS:
                 self._short_tenures = 0
+            if beats >= SECURE_BEATS and writer.working_since is None:
+                self._grace.forget()
         writer.fenced = True
         term.reschedule(0)
 

@@ -8,8 +8,8 @@
 """
 
 import asyncio
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
 from typing import Final
 
 from skywatch.storage.log.hedging import first_answer
@@ -18,6 +18,7 @@ from skywatch.storage.log.records import ENTRY_BYTES, PART_BYTES, Record
 
 SWITCH_S: Final = 0.25  # that an acknowledgement is overdue, before the other lane is tried too
 NONCE_BITS: Final = 32
+_MOST_HALVINGS: Final = 10
 
 # Between data centres, a commit is slow when a link is full, and a second copy would add to that.
 _LONGEST_SWITCH_S: Final = 2.0
@@ -42,6 +43,11 @@ class Writer:
         self.has_standby = False  # on another machine, which must be able to take over
         self._heads = dict(zip(lanes, fences, strict=True))
         self._end = max(fence.record.end for fence in fences)
+        barren = (self.epoch >> NONCE_BITS) - (self._end.epoch >> NONCE_BITS) - 1
+        self.share: float = 0.5 ** min(max(barren, 0), _MOST_HALVINGS)
+        """Of its usual input, that the next piece of work should take. Each tenure since the last
+        entry has halved it, so an input that ended them by its size is taken in parts."""
+        self.working_since: float | None = None  # it stays if the work is cut short
         self._lock = asyncio.Lock()
         self._waiting_since: float | None = None
         self._slowest_s = 0.0  # of the latest commits
@@ -58,6 +64,13 @@ class Writer:
         """How long the record in flight has gone unacknowledged."""
         since = self._waiting_since
         return 0.0 if since is None else asyncio.get_running_loop().time() - since
+
+    @contextmanager
+    def working(self) -> Iterator[None]:
+        """Put this round each piece of work whose time depends on the input, and its commit."""
+        self.working_since = asyncio.get_running_loop().time()
+        yield
+        self.working_since, self.share = None, min(2 * self.share, 1.0)
 
     async def append(self, data: bytes) -> int:
         """Return the entry's number once a majority has it on disk, however long that takes.

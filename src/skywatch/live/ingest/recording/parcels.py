@@ -202,7 +202,6 @@ class Parcels:
 
     def _follow(self, last: Header) -> None:
         self._last, self.through = last, max(self.through, last.through)
-        self.roster.forget_told()
         self._next = max(self._next, next_parcel(last))
 
     def add(
@@ -329,8 +328,7 @@ class Parcels:
     @property
     def has_news(self) -> bool:
         """Whether the log needs an entry. Otherwise a watermark will do."""
-        has_receptions = bool(self._waiting) or self._more_to_come or self._last.backlog
-        return has_receptions or (self.roster.has_news and not self.stands_in)
+        return bool(self._waiting) or self._more_to_come or self._last.backlog
 
     @property
     def disk_is_sound(self) -> bool:
@@ -405,7 +403,6 @@ class Parcels:
 
     def note_committed(self, header: Header, numbers: list[int]) -> None:
         self._last = header
-        self.roster.note_committed(header)
         for number in numbers:
             del self._waiting[number]
             self._unheld.pop(number, None)
