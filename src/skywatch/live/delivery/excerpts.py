@@ -152,5 +152,5 @@ def _incidents(tick: SavedTick) -> tuple[Outcome, Routes] | None:
     named_to = replace(kept, rows=(np.cumsum(named) - 1)[kept.rows].astype("u4"))
     return (
         replace(outcome, verdicts=verdicts, **unwanted),
-        replace(tick.routes, verdicts=named_to, lost=NOBODY, tracks=NOBODY),
+        replace(tick.routes, verdicts=named_to, lost=NOBODY),
     )

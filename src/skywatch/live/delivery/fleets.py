@@ -60,8 +60,10 @@ class PastCallsigns:
     def __init__(self) -> None:
         self._from_seq: dict[int, dict[int, int]] = {}  # by aircraft: each callsign's first seq
         self._seen: dict[int, float] = {}
+        self._now = 0.0
 
-    def take(self, outcome: Outcome, fleets: Fleets) -> None:
+    def take(self, outcome: Outcome, fleets: Fleets, now: float) -> None:
+        """`now` is the shard's watermark. It may leap to a `lost`, so forgetting lags by a tick."""
         if not fleets.go_by_callsign:
             return
         verdicts = outcome.verdicts
@@ -75,9 +77,10 @@ class PastCallsigns:
         for address, (seq, callsign) in rows:
             if self._callsign(address, seq) != callsign or address not in self._seen:
                 self._from_seq.setdefault(address, {})[seq] = callsign
-            self._seen[address] = outcome.issued
-        for address in [a for a, time in self._seen.items() if time < outcome.issued - _REMEMBER_S]:
+            self._seen[address] = now
+        for address in [a for a, time in self._seen.items() if time < self._now - _REMEMBER_S]:
             del self._seen[address], self._from_seq[address]
+        self._now = now
 
     def of(self, outcome: Outcome) -> tuple[Array, Array]:
         """Returns those by which its verdicts go, and its `lost`."""

@@ -19,10 +19,11 @@ from skywatch.live.delivery.operators import read_operators
 
 PLACES: Final = "route_lat", "route_lon", "route_true_lat", "route_true_lon"
 ROUTE: Final = np.dtype(
-    [*((name, "f4") for name in PLACES), ("aircraft", "u4"), ("callsign", "u8")]
+    [*((name, "f8") for name in PLACES), ("aircraft", "u4"), ("callsign", "u8")]
 )
 """All of a row that decides where it goes."""
-_PLACES_ONLY: Final = np.dtype([(name, "f4") for name in PLACES])
+_PLACES_ONLY: Final = np.dtype([(name, "f8") for name in PLACES])
+_ROUNDING_DEGREES: Final = 8e-6  # the most that 32 bits are out by
 
 
 def digest_of(region: msgspec.Raw) -> bytes:
@@ -73,10 +74,11 @@ class Regions:
     def route(self, outcome: Outcome, past: PastCallsigns | None = None) -> Routes:
         """Without `past`, no revision or `lost` goes to a fleet of callsigns."""
         verdicts, lost, points = outcome.verdicts, outcome.lost, outcome.tracks
-        if self.has_fleets:
-            callsigns = (past or PastCallsigns()).of(outcome)
-            verdicts = _routes(verdicts[[*PLACES]], verdicts["head"] & 0xFFFFFF, callsigns[0])
-            lost = _routes(lost[[*PLACES]], lost["aircraft"], callsigns[1])
+        callsigns = (past or PastCallsigns()).of(outcome) if self.has_fleets else (0, 0)
+        claims = _routes(verdicts[[*PLACES]], verdicts["head"] & 0xFFFFFF, callsigns[0])
+        for name in ("lat", "lon"):  # rounding may have taken the claim across a border
+            is_claim = verdicts[name].astype("f4") == verdicts[f"route_{name}"]
+            np.copyto(claims[f"route_{name}"], verdicts[name], where=is_claim)
         changes = outcome.incidents
         incidents = _routes(
             np.array([(c.lat, c.lon, c.heard_lat, c.heard_lon) for c in changes], _PLACES_ONLY),
@@ -85,8 +87,18 @@ class Regions:
         )
         tracks = _routes(np.full(len(points), np.nan, _PLACES_ONLY), *_whose(points))
         tracks["route_lat"], tracks["route_lon"] = points["lat"], points["lon"]
-        tables = verdicts, lost, incidents, outcome.no_fix, tracks, outcome.degraded
-        return Routes(*map(self.recipients, (*tables, outcome.belated)))
+        tables = incidents, outcome.no_fix, tracks, outcome.degraded, outcome.belated
+        told = self._either_side(_routes(lost[[*PLACES]], lost["aircraft"], callsigns[1]))
+        return Routes(self.recipients(claims), told, *map(self.recipients, tables))
+
+    def _either_side(self, lost: Array) -> Recipients:
+        """A `lost` has only the rounded claim, so it goes wherever that may have been."""
+        corners = np.tile(lost, (4, 1))
+        corners["route_lat"] += _ROUNDING_DEGREES * np.array([[-1], [-1], [1], [1]])
+        corners["route_lon"] += _ROUNDING_DEGREES * np.array([[-1], [1], [-1], [1]])
+        sent = self.recipients(corners.ravel())
+        own = {name: np.unique(sent.rows[span] % len(lost)) for name, span in sent.spans()}
+        return Recipients.each(own)
 
     def recipients(self, table: Array) -> Recipients:
         """Route rows by the claim and by where they are heard. A border belongs to both sides."""
@@ -121,7 +133,7 @@ def _whose(table: Array) -> tuple[Array, Array]:
     return table["aircraft"], table["callsign"]
 
 
-def _routes(places: Array, aircraft: Array, callsigns: Array) -> Array:
+def _routes(places: Array, aircraft: Array, callsigns: Array | int) -> Array:
     routes = np.empty(len(places), ROUTE)
     routes[[*PLACES]], routes["aircraft"], routes["callsign"] = places, aircraft, callsigns
     return routes

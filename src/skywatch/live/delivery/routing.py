@@ -3,7 +3,7 @@
 New regions are built beside the ticks, which go on under the old ones meanwhile. Who was sent the
 verdicts before a change is read from the log, or just after a reshard from the old logs, so a
 successor finds the same. So are the operators of each incident, and its earlier ones from the alert
-log. A new writer waits for those only if it has a point that needs them, or a fleet of callsigns.
+log. A new writer waits for those only if it has a point that needs them.
 """
 
 import asyncio
@@ -85,24 +85,25 @@ class Routing:
                 self._rerouting = await asyncio.to_thread(Rerouting, sent)
                 self._rerouting_until = progress.now + FOLLOWS_S
         self._limits_km = self._registry.limits_km
-        self._recalling = self._recalling or asyncio.create_task(self._recall(number))
+        if not self._recalling:
+            self._recalling = asyncio.create_task(self._recall(number))
+            if self._regions.fleets.go_by_callsign:
+                async for tick in _ticks(await self._followed(number)):
+                    self._callsigns.take(tick.outcome, self._regions.fleets, tick.progress.now)
         if self._recalling.done():
             self._recalling.result()
 
     def is_ready_for(self, outcome: Outcome) -> bool:
         """If not, `tick` must wait for `finish_recalling`."""
         assert self._recalling
-        needs_callsigns = self._regions.fleets.go_by_callsign
-        return self._recalling.done() or (
-            self._audiences.knows_all_for(outcome) and not needs_callsigns
-        )
+        return self._recalling.done() or self._audiences.knows_all_for(outcome)
 
     async def finish_recalling(self) -> None:
         assert self._recalling
         await self._recalling
 
     def tick(self, progress: Progress, outcome: Outcome) -> SavedTick:
-        self._callsigns.take(outcome, self._regions.fleets)
+        self._callsigns.take(outcome, self._regions.fleets, progress.now)
         routes = self._regions.route(outcome, self._callsigns)
         if self._rerouting:
             routes = self._rerouting.correct(outcome, routes)
@@ -135,7 +136,6 @@ class Routing:
         self._audiences.include({name: {*each.operators} for name, each in told.open.items()})
         async for tick in _ticks(await self._followed(last)):
             self._audiences.recall(tick.outcome, tick.routes)
-            self._callsigns.take(tick.outcome, self._regions.fleets)
 
     async def _inherited_terms(self) -> list[Terms | None]:
         spans = await self._followed(0)
