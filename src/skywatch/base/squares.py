@@ -14,36 +14,48 @@ COUNT: Final = SHAPE[0] * SHAPE[1]
 EVERYWHERE: Final = np.array([0, COUNT], "<u2").tobytes()
 
 _DEGREE_KM: Final = 111.0
+_NARROWING: Final = np.cos(np.radians(abs(np.arange(SHAPE[0]) - 89.5) + 0.5)) + 1e-9
+
+_Squares = NDArray[np.int64]
 
 
-def squares_at(lat: NDArray[np.float64], lon: NDArray[np.float64]) -> NDArray[np.int64]:
+def squares_at(lat: NDArray[np.float64], lon: NDArray[np.float64]) -> _Squares:
     """Their places in a flattened map."""
     rows = np.clip(np.floor(lat + 90), 0, SHAPE[0] - 1)
     return np.asarray(rows * SHAPE[1] + np.floor(lon + 180) % SHAPE[1], np.int64)
 
 
-def count_around(squares: NDArray[np.int64], km: float) -> NDArray[np.int64]:
-    """A flattened map: how many of these have any point that may be so near to each square."""
-    counts = np.bincount(squares, minlength=1)
-    sources = np.flatnonzero(counts)
-    rows, columns = (each[:, None] for each in np.divmod(sources, SHAPE[1]))
-    most_steps = int(km // _DEGREE_KM) + 1
+def count_near(squares: _Squares, others: _Squares, km: float) -> _Squares:
+    """For each square, how many of the others may be so near to some point of it."""
+    starts, ends = map(np.sort(others).searchsorted, _runs_around(squares, km))
+    return np.asarray((ends - starts).sum(axis=1))
+
+
+def within(squares: _Squares, km: float) -> NDArray[np.bool_]:
+    """A flattened map of those that have a point that may be so near to any of these."""
+    changes = np.zeros(COUNT + 1, np.int32)
+    for edges, step in zip(_runs_around(np.unique(squares), km), (1, -1), strict=True):
+        np.add.at(changes, edges.ravel(), np.int32(step))
+    return changes.cumsum(dtype=np.int32)[:COUNT] > 0
+
+
+def _runs_around(squares: _Squares, km: float) -> tuple[_Squares, _Squares]:
+    """Starts and ends, in a row for each square. Each latitude has two, since it may wrap."""
+    most_steps, width = int(km // _DEGREE_KM) + 1, SHAPE[1]
     steps = np.arange(-most_steps, most_steps + 1)
+    rows, columns = (each[:, None] for each in np.divmod(squares, width))
     others = np.clip(rows + steps, 0, SHAPE[0] - 1)
     # The haversine formula, solved for the longitude, with each term at its most generous.
     apart = np.radians(np.maximum(abs(steps) - 1, 0))
     left = np.sin(np.radians(km / _DEGREE_KM) / 2) ** 2 - np.sin(apart / 2) ** 2
-    narrowing = np.cos(np.radians(abs(np.arange(SHAPE[0]) - 89.5) + 0.5)) + 1e-9
-    share = np.clip(left / (narrowing[rows] * narrowing[others]), 0, 1)
+    share = np.clip(left / (_NARROWING[rows] * _NARROWING[others]), 0, 1)
     reach = np.degrees(2 * np.arcsin(np.sqrt(share))).astype(np.int64) + 1
-    # Each adds its count to a run of a row. The rows are twice as long, for runs that wrap.
-    starts = others * 2 * SHAPE[1] + (columns - reach) % SHAPE[1]
-    ends = starts + np.minimum(2 * reach + 1, SHAPE[1])
-    weights = (counts[sources, None] * (others == rows + steps)).ravel()
-    rises, falls = (np.bincount(each.ravel(), weights, 2 * COUNT) for each in (starts, ends))
-    return np.asarray(
-        (rises - falls).astype(np.int64).cumsum().reshape(-1, 2, SHAPE[1]).sum(1).ravel()
-    )
+    west = (columns - reach) % width
+    east = west + np.minimum(2 * reach + 1, width) * (others == rows + steps)
+    starts = np.hstack([west, np.zeros_like(west)])
+    ends = np.hstack([np.minimum(east, width), np.maximum(east - width, 0)])
+    firsts = np.tile(others * width, 2)
+    return firsts + starts, firsts + ends
 
 
 def as_runs(chosen: NDArray[np.bool_]) -> bytes:

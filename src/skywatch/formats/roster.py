@@ -3,6 +3,7 @@
 Both the roster and the set of those that are held up have a byte for each row of the registry.
 """
 
+import functools
 from enum import IntEnum
 
 import numpy as np
@@ -15,8 +16,8 @@ class Feeding(IntEnum):
     """How a receiver feeds one node."""
 
     NOT = 0
-    IDLE = 1  # it is connected, and has sent nothing live just now
-    SPARE = 2  # it is sending, and another node's log has its copies
+    SPARE = 1  # it is sending, and another node's log has its copies
+    IDLE = 2  # it is connected, and has sent nothing live just now
     LIVE = 3
 
 
@@ -26,6 +27,7 @@ def encode_rows(values: Array) -> bytes:
     return compress(rows) if rows else b""
 
 
+@functools.lru_cache(maxsize=128)  # a roster serves several ticks
 def decode_rows(encoded: bytes, count: int) -> Array:
     """The first so many."""
     rows = decompress(encoded) if encoded else b""

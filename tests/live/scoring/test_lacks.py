@@ -92,9 +92,10 @@ def test_a_receivers_reach_has_every_place_within_it_and_little_more(lat):
     lats, lons = np.clip(lat + rng.uniform(-9, 9, 50_000), -90, 90), rng.uniform(-180, 180, 50_000)
     a, b, across = np.radians(lat), np.radians(lats), np.radians(lons - 179.6)
     km = 6371 * np.arccos(np.sin(a) * np.sin(b) + np.cos(a) * np.cos(b) * np.cos(across))
-    counts = squares.count_around(squares.squares_at(np.full(2, lat), np.full(2, 179.6)), 480)
-    found = counts[squares.squares_at(lats, lons)]
+    sites = squares.squares_at(np.full(2, lat), np.full(2, 179.6))
+    found = squares.count_near(places := squares.squares_at(lats, lons), sites, 480)
     assert {*found[km < 480]} == {2} and {*found[km > 1000]} == {0}
+    assert np.array_equal(squares.within(sites, 480)[places], found > 0)
 
 
 def test_runs_overlap_only_if_they_share_a_square():

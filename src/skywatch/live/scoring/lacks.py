@@ -50,23 +50,23 @@ class Lacks:
         self._rosters |= {n: log.roster for n, log in logs.items() if log.roster is not None}
         is_calm = not lent and not any(log.lags or log.held_up for log in logs.values())
         count = 0 if is_calm else len(self._registry.receivers)
-        covered, sending, held_up, held_from_well = np.zeros((4, count), bool)
-        fed = {}
+        held_up, held_from_well = np.zeros((2, count), bool)
+        best, fed = np.zeros(count, np.uint8), {}  # the best way in which each feeds in time
         for n, log in ({} if is_calm else logs).items():
             told_at, roster = self._rosters.get(n, (-math.inf, b""))
             is_known = told_at > (-math.inf if n in lent else log.through - _ROSTER_STANDS_S)
             feeding = decode_rows(roster * is_known, count)
             held = decode_rows(log.held_up * is_known, count) > 0
             if log.is_behind or n in lent:
-                held |= feeding != Feeding.NOT
+                held |= feeding > 0
             else:
-                covered |= ((feeding == Feeding.IDLE) | (feeding == Feeding.LIVE)) & ~held
-                sending |= (feeding == Feeding.LIVE) & ~held
+                np.maximum(best, feeding * ~held, out=best)
                 held_up |= held
-                held_from_well |= held & (not log.lags)
+                held_from_well = held_from_well if log.lags else held_from_well | held
             if log.lags or n in lent:
-                fed[n] = held | (not is_known)  # any may feed a node that has not said
-        self._on_time, self._held_up = sending, held_up & ~covered
+                fed[n] = held if is_known else np.ones(count, bool)  # any may feed it
+        covered = best >= Feeding.IDLE.value
+        self._on_time, self._held_up = best == Feeding.LIVE.value, held_up & ~covered
         self._held_from_well = held_from_well & ~covered
         before, self._gaps_s, self._owed = self._gaps_s, {}, {}
         for n, its_own in fed.items():
@@ -86,19 +86,19 @@ class Lacks:
         queued = self._queued()
         if len(by_domain) < 2 and not len(queued):
             return b""
-        reached = sum(_reach(self._squares_of(owed)).astype(int) for owed in by_domain.values())
+        reached = sum(_reach(self._squares_of(owed)).astype("u1") for owed in by_domain.values())
         return squares.as_runs((reached > 1) | _reach(queued))
 
     def _queued(self) -> Array:
         """The squares of the receivers that are held up with most of their district."""
-        doubted = self._squares_of(self._held_from_well)
-        is_queued = np.zeros(len(doubted), bool)
-        if len(doubted) and np.count_nonzero(self._held_up) >= MAJORITY:
-            held_up, on_time = map(self._squares_of, (self._held_up, self._on_time))
-            for km in DISTRICTS_KM:
-                if np.any((count := squares.count_around(held_up, km)[doubted]) >= MAJORITY):
-                    is_queued |= count - squares.count_around(on_time, km)[doubted] >= MAJORITY
-        return np.asarray(doubted[is_queued])
+        doubted, held_up = map(self._squares_of, (self._held_from_well, self._held_up))
+        queued = [doubted[:0]]
+        for km in DISTRICTS_KM if len(held_up) >= MAJORITY else ():
+            counts = squares.count_near(doubted, held_up, km)
+            if len(near := doubted[counts >= MAJORITY]):
+                on_time = squares.count_near(near, self._squares_of(self._on_time), km)
+                queued.append(near[counts[counts >= MAJORITY] - on_time >= MAJORITY])
+        return np.concatenate(queued)
 
     def _squares_of(self, chosen: Array) -> Array:
         """A receiver that moves gets a new row, so only new ones need placing."""
@@ -109,7 +109,7 @@ class Lacks:
 
 
 def _reach(sites: Array) -> Array:
-    return squares.count_around(sites, REACH_KM) > 0
+    return squares.within(sites, REACH_KM)
 
 
 def lent_logs(layout: Layout) -> dict[int, str]:
