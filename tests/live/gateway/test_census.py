@@ -43,3 +43,22 @@ def test_one_gateway_counts_for_all_and_the_next_stands_in_while_it_is_away(monk
             task.cancel()
 
     simulate(scenario, seed=0)
+
+
+def test_a_count_that_fails_is_taken_again_and_ends_no_gateway(monkeypatch):
+    tries = []
+
+    async def describe_all(*_):
+        tries.append(1)
+        raise ValueError("planted")
+
+    monkeypatch.setattr(census, "describe_all", describe_all)
+
+    async def scenario(world):
+        layout = SimpleNamespace(with_role=lambda _: [])
+        node = SimpleNamespace(name="a", store=world.store("a"), registry="", newest_layout=layout)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(census.count_receivers(node), 70)
+
+    simulate(scenario, seed=0)
+    assert len(tries) == 2

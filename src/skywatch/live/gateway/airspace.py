@@ -8,17 +8,25 @@ from skywatch.formats.regions import region_polygons
 from skywatch.live.airspace.chart import Charts
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.maps import MAPS
+from skywatch.live.gateway.queue import QUEUED_S, Queue
 
 CHARTS = web.AppKey("charts", Charts)
+QUEUE = web.AppKey("airspace", Queue)
 
 routes = web.RouteTableDef()
 
 
 @routes.get("/v1/airspace.geojson")
 async def airspace(request: web.Request) -> web.Response:
-    operator = await request.app[GATEWAY].operator(request)
-    body = await request.app[MAPS].call(_collection, request.app[CHARTS], operator)
-    return web.Response(body=body, content_type="application/geo+json")
+    app, gateway = request.app, request.app[GATEWAY]
+    operator = await gateway.operator(request)
+
+    async def make() -> web.Response:
+        body = await app[MAPS].call(_collection, app[CHARTS], operator)
+        return web.Response(body=body, content_type="application/geo+json")
+
+    async with gateway.patience(QUEUED_S):
+        return await app[QUEUE].shared(operator.id, request, make)
 
 
 def _collection(charts: Charts, operator: Operator) -> bytes:

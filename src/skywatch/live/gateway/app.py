@@ -106,14 +106,14 @@ def make_app(gateway: Gateway) -> web.Application:
     app[picture.REGIONS] = picture.RegionTexts()
     app[maps.MAPS] = maps.Maps()
     app[airspace.CHARTS] = Charts(gateway.node.registry)
-    app[statistics.QUEUE] = Queue(1)
-    app[route.QUEUE] = Queue(1)
-    app[playback.QUEUE] = Queue(1)
+    for key in statistics.QUEUE, route.QUEUE, playback.QUEUE, airspace.QUEUE, area_events.REPORTS:
+        app[key] = Queue(1)
+    # Consoles ask these every few seconds, so a region's need not wait behind one of the world's.
+    app[picture.QUEUE], app[incidents.CURRENT_QUEUE] = Queue(3), Queue(3)
     app[playback.REGIONS] = {}
     app[own_coverage.READING] = asyncio.Lock()
     app[public_map.ANSWERS] = public_map.Answers()
     app[interference.HOURS] = interference.Hours(gateway.node.store, app[maps.MAPS])
-    app[area_events.REPORTS] = Queue(1)
     app[joining.JOINS] = deque()
     exports.add_queues(app)
     app.cleanup_ctx.extend([index.keep, coverage.keep])

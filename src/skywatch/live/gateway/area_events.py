@@ -18,7 +18,7 @@ from skywatch.live.gateway import geojson
 from skywatch.live.gateway.airspace import CHARTS
 from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, read_query
 from skywatch.live.gateway.incidents import GEOJSON, dated, summary
-from skywatch.live.gateway.index import INDEX
+from skywatch.live.gateway.index import INDEX, SEARCHES
 from skywatch.live.gateway.maps import MAPS
 from skywatch.live.gateway.queue import Queue
 from skywatch.live.gateway.reports import forms
@@ -42,7 +42,7 @@ async def area_events(request: web.Request) -> web.Response:
     head = dated(gateway) | {"seq": gateway.alerts.events.last(operator)}
     found = _current(gateway, operator)
     if request.query:
-        async with gateway.patience():
+        async with gateway.patience(), request.app[SEARCHES].turn(operator):
             past, head["next"] = await request.app[INDEX].ask(lambda h: h.events(operator, window))
         found = {each.area_event: found.get(each.area_event, each) for each in past}
     events, charts = [_marked(gateway, operator, it) for it in found.values()], request.app[CHARTS]
@@ -64,7 +64,7 @@ async def area_event(request: web.Request) -> web.Response:
     incidents = [summary(gateway, operator, story) for story in stories]
     if request.match_info["geojson"]:
         return geojson.response(head, [_marked(gateway, operator, event), *incidents])
-    async with gateway.patience():
+    async with gateway.patience(), request.app[SEARCHES].turn(operator):
         spells = await request.app[INDEX].ask(lambda history: history.spells_of(event.area_event))
         merged = await request.app[INDEX].ask(lambda history: history.merged_into(event.area_event))
     charts = request.app[CHARTS]

@@ -9,13 +9,13 @@ import contextlib
 from collections import Counter
 from typing import Final, NamedTuple
 
+import structlog
 from prometheus_client import Gauge
 
 from skywatch.base.packing import pack, unpack
 from skywatch.cluster.config import Role
 from skywatch.cluster.node import Node
 from skywatch.live.gateway.volunteers import Calibration, describe_all
-from skywatch.storage.log import Trimmed
 
 FORMAT: Final = "census/1"
 EVERY_S, TURN_S = 30.0, 1.0
@@ -41,11 +41,13 @@ async def count_receivers(node: Node) -> None:
                     _show(heard)
                 continue
             await bus.publish(_SUBJECT, pack(FORMAT, _Census(node.name)))
-            with contextlib.suppress(Trimmed):
+            try:
                 described = await describe_all(node.registry, bus, calibration)
                 counts = Counter((each["state"], each["used"]) for each in described.values())
                 _show(census := _Census(node.name, [(*kind, n) for kind, n in counts.items()]))
                 await bus.publish(_SUBJECT, pack(FORMAT, census))
+            except Exception:  # no metric is worth ending the streams for
+                structlog.get_logger().exception("could not count the receivers")
 
 
 def _turn(node: Node) -> int:

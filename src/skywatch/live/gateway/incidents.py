@@ -1,5 +1,6 @@
 """`/v1/incidents`: current and past incidents."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 from typing import Any
@@ -12,34 +13,47 @@ from skywatch.live.delivery.stories import Story
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.evidence import read_evidence
 from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, read_query
-from skywatch.live.gateway.index import INDEX
+from skywatch.live.gateway.index import INDEX, SEARCHES
 from skywatch.live.gateway.queue import QUEUED_S, Queue
 from skywatch.live.gateway.searches import Search
 
 INCIDENT = r"/v1/incidents/{incident:[0-9a-f]{6}-[0-9]{1,10}}"
 GEOJSON = r"{geojson:(\.geojson)?}"
 EVIDENCE_AT_ONCE = 4
+_AT_ONCE = 500  # incidents, between which the streams have their turn
 
 routes = web.RouteTableDef()
 EVIDENCE_QUEUE = web.AppKey("evidence", Queue)
+CURRENT_QUEUE = web.AppKey("current incidents", Queue)
 
 
 @routes.get("/v1/incidents" + GEOJSON)
 async def incidents(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     operator, search = await gateway.mark_reader(request), read_query(request, Search)
-    head = dated(gateway, operator)
-    stories: list[Story]
-    if request.query:
-        async with gateway.patience():
+
+    async def make() -> web.Response:
+        head, stories = dated(gateway, operator), list[Story]()
+        if request.query:
             index = request.app[INDEX]
             stories, head["next"] = await index.ask(lambda h: h.incidents(operator, search))
-    else:
-        stories = [*gateway.alerts.current(operator).values()]
-    summaries = [summary(gateway, operator, story) for story in stories]
-    if request.match_info["geojson"]:
-        return geojson.response(head, summaries)
-    return json_response(head | {"incidents": summaries, "gateways": gateway.addresses.urls()})
+        else:
+            stories += gateway.alerts.current(operator).values()
+        summaries = list[dict[str, Any]]()
+        for start in range(0, len(stories), _AT_ONCE):
+            summaries += (
+                summary(gateway, operator, it) for it in stories[start : start + _AT_ONCE]
+            )
+            await asyncio.sleep(0)
+        if request.match_info["geojson"]:
+            return await asyncio.to_thread(geojson.response, head, summaries)
+        return json_response(head | {"incidents": summaries, "gateways": gateway.addresses.urls()})
+
+    async with gateway.patience():
+        if not request.query:
+            return await request.app[CURRENT_QUEUE].shared(operator, request, make)
+        async with request.app[SEARCHES].turn(operator):
+            return await make()
 
 
 @routes.get(INCIDENT)

@@ -19,6 +19,7 @@ from skywatch.live.delivery.saved import BATCH_ALERTS, SavedAlerts
 from skywatch.live.gateway.checked_tables import Damaged
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.history import ANY_FILE, FILE, AlertTables
+from skywatch.live.gateway.queue import Queue
 from skywatch.storage.log import Entry
 from skywatch.storage.log.hedging import first_answer
 
@@ -39,6 +40,7 @@ class Index:
         self._number = -1  # of the last step taken in; -1 while there is no usable file
         self._grown, self._damaged = asyncio.Condition(), asyncio.Event()
         self._asked = asyncio.Event()  # for steps that have not been taken in
+        self._failure: str | None = None  # the last, until the tables have caught up
         self._searching = asyncio.Semaphore(_SEARCHES)
 
     async def ask(self, question: Callable[[AlertTables], _T]) -> _T:
@@ -50,9 +52,16 @@ class Index:
             async with self._grown:
                 await self._grown.wait_for(lambda: self._number >= number)
             try:
-                return await self._call(lambda: question(self._history))
+                return await self._call(lambda: self._answer(question))
             except _DAMAGE:
                 self._rebuild()
+
+    def _answer(self, question: Callable[[AlertTables], _T]) -> _T:
+        try:
+            return question(self._history)
+        except MemoryError:  # from a damaged length, or from an answer that is really too large
+            self._history.audit()
+            raise web.HTTPServiceUnavailable(text="this gateway is short of memory") from None
 
     def _rebuild(self) -> None:
         self._number = -1
@@ -83,7 +92,8 @@ class Index:
 
     def problem(self) -> str | None:
         behind = self._number < 0 or self._number < self._alerts.number - _BEHIND_STEPS
-        return "indexing past alerts" if behind else None
+        why = f", which has failed: {self._failure}" if self._failure else ""
+        return f"indexing past alerts{why}" if behind else None
 
     async def run(self) -> None:
         with self._thread:
@@ -92,9 +102,12 @@ class Index:
                 try:
                     await self._use_file()
                 except* Exception as errors:  # nothing here is worth ending the streams for
-                    why = repr(errors.exceptions[0])
-                    structlog.get_logger().warning("rebuilding the history", why=why)
-                    self._thread.submit(self._delete_files)
+                    why, is_damage = repr(errors.exceptions[0]), errors.subgroup(_DAMAGE)
+                    structlog.get_logger().warning("indexing failed", why=why)
+                    # A step that failed again in a new file would only fail in the next one too.
+                    if is_damage or why != self._failure:
+                        self._thread.submit(self._delete_files)
+                    self._failure = why
                 await asyncio.sleep(1)  # the disk may be full
 
     def _delete_files(self, spare: str | None = None) -> None:
@@ -142,6 +155,7 @@ class Index:
     async def _reach(self, number: int) -> None:
         async with self._grown:
             self._number = number
+            self._failure = self._failure if number < self._alerts.number else None
             self._grown.notify_all()
 
     async def _call(self, work: Callable[[], _T]) -> _T:
@@ -149,6 +163,8 @@ class Index:
 
 
 INDEX = web.AppKey("index", Index)
+SEARCHES = web.AppKey("searches", Queue)
+"""For the questions that may take long, since all share the index's one thread."""
 
 
 async def keep(app: web.Application) -> AsyncIterator[None]:
@@ -157,6 +173,7 @@ async def keep(app: web.Application) -> AsyncIterator[None]:
     with tempfile.TemporaryDirectory() as scratch:  # for a node that has no folder of its own
         folder = gateway.node.config.data_dir(gateway.node.spec) or Path(scratch)
         app[INDEX] = Index(gateway.alerts, folder)
+        app[SEARCHES] = Queue(1)
         task = asyncio.create_task(app[INDEX].run())
         yield
         task.cancel()

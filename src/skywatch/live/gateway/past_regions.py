@@ -1,5 +1,6 @@
 """Which stored rows were in an operator's region when they were issued."""
 
+import asyncio
 from collections.abc import Callable
 from typing import Any, Final, Self
 
@@ -37,7 +38,7 @@ class PastRegions:
         past = cls(operator)
         async for entry in (await store.ledger(REGISTRY)).read(1, version):
             for operators in unpack(FORMAT, entry.data, Change).operator_changes:
-                past.note(operators)
+                await asyncio.to_thread(past.note, operators)  # a large region takes a second
         return past
 
     def note(self, changed: list[Operator]) -> None:

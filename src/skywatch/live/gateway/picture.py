@@ -17,6 +17,7 @@ from skywatch.formats.regions import region_json
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.encoding import no_fix_objects
 from skywatch.live.gateway.gateway import GATEWAY, json_response
+from skywatch.live.gateway.queue import Queue
 from skywatch.live.gateway.verdict_json import VerdictJson
 
 STANDS_S = 10.0
@@ -48,6 +49,7 @@ class RegionTexts:
 
 
 REGIONS = web.AppKey("regions", RegionTexts)
+QUEUE = web.AppKey("traffic", Queue)
 
 
 @routes.get("/v1/operator")
@@ -74,14 +76,22 @@ async def operator(request: web.Request) -> web.Response:
 async def traffic(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     own, feed = await gateway.operator(request), gateway.feed
-    async with gateway.patience():
+
+    async def make() -> web.Response:
         heard = feed.heard(own.id)
         head = {"time": feed.now(), "delayed": heard.delayed, "partial": heard.partial}
         outcomes = await feed.recent(own.id, STANDS_S)
-    verdicts = await asyncio.to_thread(_latest, outcomes, head["time"] - STANDS_S)
-    listed = await asyncio.to_thread(_without_fix, outcomes, head["time"] - no_fix.STANDS_S)
-    tracks = await asyncio.to_thread(_newest_points, outcomes, head["time"] - STANDS_S)
-    if request.match_info["geojson"]:
+        return await asyncio.to_thread(_picture, head, outcomes, request.match_info["geojson"])
+
+    async with gateway.patience():
+        return await request.app[QUEUE].shared(own.id, request, make)
+
+
+def _picture(head: dict[str, Any], outcomes: Sequence[Outcome], suffix: str) -> web.Response:
+    verdicts = _latest(outcomes, head["time"] - STANDS_S)
+    listed = _without_fix(outcomes, head["time"] - no_fix.STANDS_S)
+    tracks = _newest_points(outcomes, head["time"] - STANDS_S)
+    if suffix:
         return geojson.response(head | {"no_fix": listed}, verdicts + tracks)
     return json_response(head | {"verdicts": verdicts, "no_fix": listed, "tracks": tracks})
 

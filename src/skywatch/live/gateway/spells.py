@@ -7,7 +7,7 @@ from skywatch.base.unix_time import UnixTime
 from skywatch.live.gateway.area_events import EVENT
 from skywatch.live.gateway.gateway import GATEWAY, json_response, read_query
 from skywatch.live.gateway.incidents import dated
-from skywatch.live.gateway.index import INDEX
+from skywatch.live.gateway.index import INDEX, SEARCHES
 from skywatch.live.gateway.searches import SpellSearch
 
 routes = web.RouteTableDef()
@@ -18,7 +18,7 @@ async def spells(request: web.Request) -> web.Response:
     gateway, index = request.app[GATEWAY], request.app[INDEX]
     operator, search = (await gateway.operator(request)).id, read_query(request, SpellSearch)
     head = dated(gateway)
-    async with gateway.patience():
+    async with gateway.patience(), request.app[SEARCHES].turn(operator):
         found, more = await index.ask(lambda history: history.spells(operator, search))
     return json_response(head | {"spells": [spell.told() for spell in found], "next": more})
 

@@ -177,6 +177,8 @@ def _open_found(incident: Incident, since: float, until: float, issued: float) -
 
 def widen(incident: Record, since: float, until: float) -> None:
     """Take such a spoof into the open incident. Its next alert tells of that."""
+    if until > max(incident["spoofed_until"], incident["clean_from"]):
+        incident["clean_s"] = incident["clean_at"] = 0.0
     incident["spoofed_from"] = min(incident["spoofed_from"], since)
     incident["spoofed_until"] = max(incident["spoofed_until"], until)
 
