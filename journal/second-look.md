@@ -219,5 +219,5 @@ A look misses a spoof that:
 - twelve prompt counters with no usable clocks heard, if the stalled hearers' clocks have lapsed by the time that their copies come. So it is if twelve of those return ahead of their backlogs, to an aircraft that they had not heard before
 - leaps along its own path, as a paused counter would make an honest flight do
 - replays old frames, as a slow feed would
-- follows another in the same look, or comes while an incident is open
+- adjoins an incident that has closed, which [is not widened](hidden-episodes.md#what-is-left)
 - was sent over a day before it came, or has waited a day for its look.

@@ -1,10 +1,10 @@
 -- Undoes what history/archive/tables/{deriving,linking}.py leave out of the files.
 create or replace view stored_receptions as
 from read_parquet($receptions,
-                  union_by_name = true, filename = true, file_row_number = true)
+                  $options, filename = true, file_row_number = true)
 union all by name select null::bigint id, null::bigint clock, null::float lag_s where false;
 create or replace view stored_verdicts as
-from read_parquet($verdicts, union_by_name = true)
+from read_parquet($verdicts, $options)
 union all by name select null::varchar id where false;
 
 create or replace view counted as

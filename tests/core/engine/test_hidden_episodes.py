@@ -18,7 +18,7 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import began_of
 from skywatch.core.intake.records import BACKLOG, empty_batch
 from skywatch.core.second_look.case import Episode
-from skywatch.core.second_look.telling import cause_of
+from skywatch.core.second_look.telling import cause_of, is_news
 from skywatch.offline.looking_back import LookingBack
 from tests.core.engine.stage import T0, Stage, cruise
 from tests.live.delivery.outcomes import WEST, change
@@ -121,6 +121,13 @@ def test_a_finding_that_comes_again_after_a_failover_opens_nothing():
     assert len(tick(engine, review=Review(0.0, alerts))[0].incidents) == 4
     successor = Engine.restore([engine.snapshot()])
     assert not tick(successor, review=Review(0.0, alerts))[0].incidents
+
+
+@pytest.mark.parametrize(("basis", "is_new"), [("arrived", False), ("sent", True)])
+def test_a_spoof_whose_messages_were_convicted_as_they_arrived_is_no_news(basis, is_new):
+    episode = Episode(change(1, "opened", WEST, issued=T0 + 50), "f", T0 + 60, 8, {"f"}, [], inf)
+    row = {"frame": "f", "time": T0 + 130, "time_basis": basis, "verdict": "suspect"}
+    assert is_news(episode, pa.Table.from_pylist([row | {"incident": "000001-1"}])) == is_new
 
 
 def test_a_look_names_a_false_message_though_an_honest_one_arrived_during_the_spoof():

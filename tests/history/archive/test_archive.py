@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import asdict
 
+from skywatch.base.errors import InputError
 from skywatch.cluster.config import NodeSpec, Role
 from skywatch.cluster.registry import Author, Change, Settings
 from skywatch.core.engine.tables import track_table
@@ -36,6 +37,7 @@ from skywatch.history.replay.choosing import _ticks_by_engine, sample
 from skywatch.live.gateway.evidence import AFTER_S, read_evidence
 from skywatch.offline.views import views_sql
 from skywatch.storage.log import Trimmed
+from tests.cluster.released.samples import unpack
 from tests.core.intake.streams import START
 from tests.history.archive.rig import (
     RECEPTION_LOGS,
@@ -52,6 +54,23 @@ from tests.live.ingest.made_up import AIRCRAFT
 def written(rig):
     entries = (entry for log in RECEPTION_LOGS for entry in rig.world.entries(log))
     return np.sort(np.concatenate([decode_batch(each).receptions for each in entries]), order="id")
+
+
+def test_the_views_take_a_whole_copy_of_each_segment_whatever_its_folder_is_called(tmp_path):
+    def count(folder):
+        database = duckdb.connect()
+        database.sql(views_sql(folder))
+        return database.sql("select count(*), count(distinct id) from verdicts").fetchall()
+
+    whole = count(unpack("24ade7bd", tmp_path / "b1") / "cluster")
+    home = unpack("24ade7bd", tmp_path / "id=7" / "b[1]") / "cluster"
+    *others, last = sorted(home.glob("data/*/segments/*/00000002/verdicts-0.parquet"))
+    last.unlink()
+    assert count(home) == whole
+    for path in others:
+        path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(InputError, match="00000002 lacks a file"):
+        views_sql(home)
 
 
 def test_the_views_give_every_reception_and_verdict_whole(run):

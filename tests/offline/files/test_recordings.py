@@ -188,6 +188,19 @@ def test_times_that_were_saved_as_float32_are_refused(tmp_path, kind):
         read(tmp_path / "r.parquet")
 
 
+@pytest.mark.parametrize("kind", ["f4", "f8", "i8"])
+def test_clocks_that_were_saved_as_float32_are_refused(tmp_path, kind):
+    columns = {key: values[:1] * 500 for key, values in COLUMNS.items()}
+    clocks = 10**11 + 6_000_001 * np.arange(500)
+    pq.write_table(pa.table(columns | {"clock": clocks.astype("f8")}), tmp_path / "r.parquet")
+    assert len(read(tmp_path / "r.parquet")) == 500
+    columns["clock"] = clocks.astype("f4").astype(kind)
+    pq.write_table(pa.table(columns), tmp_path / "r.parquet")
+
+    with pytest.raises(InputError, match="clock was saved as float32"):
+        read(tmp_path / "r.parquet")
+
+
 @pytest.mark.parametrize(("step_s", "clock"), [(1, None), (5, None), (60, 77), (10, None), (60, 0)])
 def test_times_too_coarse_to_date_frames_with_no_counter_are_refused(tmp_path, step_s, clock):
     columns = {key: values[:1] * 500 for key, values in COLUMNS.items()}

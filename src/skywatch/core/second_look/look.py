@@ -119,14 +119,18 @@ class _Study:
         self._engine, self._calibrator = Engine(), Calibrator(self._model)
         self._lessons: list[Lesson] = []
         self.suspects: dict[int, dict[str, IncidentChange]] = {}  # each incident's last alert
+        self._ends: dict[str, float] = {}  # of the spoofs of those that have closed
 
     def go_on(self) -> bool:
         """Take the next second, unless none is left."""
         for now, batch in self._ticks:
             outcome, training = self._engine.tick(self._district.own(batch), self._model, now, now)
             self._calibrator.observe(training, self._engine.listening.spans, self._model)
-            for alert in (each for each in outcome.incidents if each.state != "closed"):
-                self.suspects.setdefault(int(alert.aircraft, 16), {})[alert.incident] = alert
+            for alert in outcome.incidents:
+                if alert.state == "closed":
+                    self._ends[alert.incident] = alert.spoofed_until or alert.time
+                else:
+                    self.suspects.setdefault(int(alert.aircraft, 16), {})[alert.incident] = alert
             if now.is_integer():
                 learned = self._calibrator.publish(now)
                 self._model = self._model.with_parts(**learned)
@@ -137,11 +141,10 @@ class _Study:
     def accuse(self, aircraft: int, issued: pa.Table) -> list[tuple[Found, Case]]:
         """Its untold episodes. They come from the case alone, just as in a replay."""
         issued = issued.filter(pc.field("aircraft") == f"{aircraft:06x}")
-        alerts, clean = self.suspects[aircraft].values(), confirmed(issued, self._look.until)
-        # After a clearing, what the look took for more of the same spoof may be another.
-        first = min(each.spoofed_from or each.time for each in alerts)
-        was_cleared = clean_seconds(clean[clean[:, 0] > first, 0]) >= CLEARING_S
-        if not was_cleared and all(was_told(each, each.time, issued) for each in alerts):
+        clean = confirmed(issued, self._look.until)
+        if all(
+            self._is_old(each, issued, clean[:, 0]) for each in self.suspects[aircraft].values()
+        ):
             return []
         receptions = self._input.receptions
         own = Batch(
@@ -158,6 +161,12 @@ class _Study:
         return [
             (each.alert(*cause_of(each, issued), *ending_of(each, issued)), case) for each in news
         ]
+
+    def _is_old(self, alert: IncidentChange, issued: pa.Table, clean_times: Array) -> bool:
+        """If it was cleared at the time, and not here, what seems more of it may be another."""
+        since, until = alert.spoofed_from or alert.time, self._ends.get(alert.incident, math.inf)
+        meanwhile = clean_times[(clean_times > since) & (clean_times < until)]
+        return clean_seconds(meanwhile) < CLEARING_S and was_told(alert, alert.time, issued)
 
     def _news(self, case: Case, own: Batch, issued: pa.Table) -> list[Episode]:
         heard = hear(case, own, self._start)

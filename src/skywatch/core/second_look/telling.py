@@ -14,12 +14,20 @@ from skywatch.core.engine.sequencing.outvoting import CROWD
 from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.second_look.case import Ending, Episode, clean_seconds
 
+_CONVICTED = (pc.field("verdict") == "suspect") & pc.field("incident").is_valid()
+
 
 def is_news(episode: Episode, issued: pa.Table) -> bool:
     """Two feeders could make a backlog up, for a time when they know that nobody else heard."""
     witnessed = episode.most_copies >= CROWD and len(issued) > 0
-    told = was_told(episode.last_alert, episode.until, issued)
+    told = was_told(episode.last_alert, episode.until, issued) or _was_told_late(episode, issued)
     return witnessed and not told and not _is_misdated(episode, issued)
+
+
+def _was_told_late(episode: Episode, issued: pa.Table) -> bool:
+    """Whether its messages were convicted as they arrived, so that their incident has that time."""
+    own = pc.field("frame").isin(pa.array(episode.frames)) & (pc.field("time") > episode.until)
+    return len(issued.filter(_CONVICTED & own & (pc.field("time_basis") == "arrived"))) > 0
 
 
 def _is_misdated(episode: Episode, issued: pa.Table) -> bool:
@@ -33,8 +41,7 @@ def was_told(alert: IncidentChange, until: float, issued: pa.Table) -> bool:
 
     Other verdicts may name an incident that a look has opened for quite another time.
     """
-    convicted = issued.filter((pc.field("verdict") == "suspect") & pc.field("incident").is_valid())
-    times = convicted["time"].to_numpy()
+    times = issued.filter(_CONVICTED)["time"].to_numpy()
     return bool(((times >= (alert.spoofed_from or alert.time)) & (times <= until)).any())
 
 

@@ -119,6 +119,7 @@ def _frames(
     rows.refuse(signals % 1 != 0, "signal", "is not whole, as the Beast signal byte is")
     clocks = rows.numbers("clock", 0, 2**48 - 1, empty=0)
     rows.refuse(clocks % 1 != 0, "clock", "is not whole; give the raw count of 12 MHz ticks")
+    _refuse_single_precision_clocks(rows, clocks)
     usable = _fill(
         frames,
         first_id,
@@ -160,6 +161,17 @@ def _refuse_single_precision(rows: Rows, times: Array) -> None:
     if rows.columns["server_time"].type == pa.float32() or (widened and np.ptp(times)):
         cause = f"was saved as float32, which rounds it to steps of {step_s:g} s; use float64"
         raise InputError(f"{rows.path}: server_time {cause}")
+
+
+def _refuse_single_precision_clocks(rows: Rows, clocks: Array) -> None:
+    """After six minutes of a receiver's uptime, float32 rounds its counter by kilometres."""
+    if (clocks[:_ROUNDED_ROWS].astype("f4") != clocks[:_ROUNDED_ROWS]).any():
+        return
+    is_narrow = rows.columns["clock"].type == pa.float32() and clocks.max(initial=0) > 2**24
+    large = np.unique(clocks[clocks > 2**32])
+    if is_narrow or (len(large) >= _ROUNDED_ROWS and (large.astype("f4") == large).all()):
+        cause = "was saved as float32, which rounds it too far to time anything; use int64"
+        raise InputError(f"{rows.path}: clock {cause}")
 
 
 def _refuse_coarse_times(rows: Rows, frames: Array, latest: float) -> None:
