@@ -7,3 +7,5 @@ An independent test of spells under faults found it. Five spells whose spoof end
 **Fix.** It notes when the silence ended. Once it has read the ticks that its predecessor had not saved, it takes back a silence that those ticks fill. The spell may be saved as `unheard` for a moment first.
 
 **Test.** `test_a_handover_is_not_taken_for_a_silence` in tests/live/delivery/test_spells.py.
+
+That fix and its test have since been [replaced](failovers-say-unheard.md).

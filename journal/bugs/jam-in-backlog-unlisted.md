@@ -18,9 +18,9 @@ Found by an independent test of spells, on a cluster and with `score`.
 
 **What is left.**
 
-- A spell keeps its start. So if its beginning comes in a backlog after its live part, that is a second spell, which ends where the other begins.
+- A spell kept its start, so a backlog of its beginning made a second spell. [One rule for spells](../one-rule-for-spells.md) has cured that.
 - A backlog with no counter cannot be dated. Its spells are put at its arrival, and open no event, since lone losses from the whole stall would seem to be one stroke.
-- The dispatcher forgets a lone spell after ten minutes. A backlog that is older may list it a second time.
+- The dispatcher forgets a spell after 30 minutes. A backlog that is older may list it a second time.
 - A feed may pass on 600 other frames of one aircraft at once, which is two to five minutes of them. A longer loss in one burst ends early, as `unheard`, unless the aircraft sends blank positions.
 
 **Tests.** tests/live/delivery/test_backlogs.py.

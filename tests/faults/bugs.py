@@ -316,9 +316,9 @@ BUGS = {
         "alerts are kept",
         "crash-every-dispatcher",
         "live/delivery/tenure.py",
-        "excerpt.parts:\n            self._dispatching.take",
+        "excerpt.parts:\n            self._alerting.take",
         "[p for p in excerpt.parts if self._node.now() - p.outcome.issued < 5]:\n"
-        "            self._dispatching.take",
+        "            self._alerting.take",
     ),
     "webhooks skip alerts": Bug(
         "webhooks get every alert",

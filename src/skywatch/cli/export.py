@@ -189,7 +189,7 @@ def spells(config: Config, out: Path, wanted: Wanted, operator: str | None) -> N
             versions, time = [], 0.0
             async for step in steps_from(store, ALWAYS.since, last):
                 versions += spells_in(step)
-                time = step.time
+                time = step.watched_until
             every = [each.as_of(time) for each in whole_spells(versions)]
         table = spell_table(
             each

@@ -61,7 +61,7 @@ groups:
         expr: sum(increase(skywatch_area_event_failures_total[1h])) > 0
         labels: {severity: warning}
         annotations:
-          summary: Grouping failed, so an area event may be missing. The dispatcher's log says why.
+          summary: Events, warnings or pages may be late after an error. See the dispatcher's log.
       - alert: SkywatchUnreachable
         expr: absent(skywatch_ready)
         for: 20s

@@ -1,6 +1,7 @@
 """Spells, as they are saved, served and tabulated. See docs/events.md."""
 
 from collections.abc import Iterable
+from enum import IntEnum
 from typing import Any, Final, Literal, Self, TypeAlias
 
 import msgspec
@@ -13,10 +14,14 @@ from skywatch.formats.reports import Flight, Place
 Effect: TypeAlias = Literal["spoofed", "no_fix", "degraded"]
 
 LAPSES_S: Final = 240.0
-"""A spell that goes on is saved each minute. A dispatcher of the last release forgets it."""
+"""A spell that is not heard under its effect for this long has ended, whatever was saved of it."""
+
+PLACES_START_S: Final = 120.0
+"""A position from later than this does not say where an aircraft was struck."""
+TIMED_TO_S: Final = 1.0
+"""A position's time, or a spell's, may be this far out."""
 
 _FASTEST_KM_S: Final = 0.3
-_PLACES_START_S: Final = 120.0  # a position from later than this does not say where it was struck
 _PLACES_END_S: Final = 5.0
 _COLUMNS: Final = pa.schema(
     [
@@ -27,20 +32,41 @@ _COLUMNS: Final = pa.schema(
         *((name, pa.float64()) for name in ("lat", "lon", "radius_km")),
         ("altitude_ft", pa.int64()),
         *((f"recovered_{name}", pa.float64()) for name in ("lat", "lon", "radius_km")),
+        ("dated", pa.bool_()),
     ]
 )
 
 
-class Spell(msgspec.Struct, array_like=True):
-    """One aircraft's unbroken time under one effect.
+class Sign(IntEnum):
+    """What was heard of an aircraft, at a time when it was not under some effect."""
 
-    It is saved several times, and `after` adds each version to those before it. One that has
-    ended `unheard` goes on again if its aircraft is next heard under the same effect.
+    HEARD = 0  # nothing that tells
+    ACQUITTED = 1  # a message that was not suspect, though a far spoof would have shown in it
+    CLEAN = 2  # a verdict
+    SOUND = 3  # its fix, or its good figures, came back
+    CLEARED = 4  # its incident closed as that
+    GONE = 5  # the effect is over, but nobody heard it end
+
+
+class Respite(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Evidence that a spell may be over."""
+
+    sign: Sign
+    since: float
+    until: float
+    place: Place | None = None  # the first that is known of it
+
+
+class Spell(msgspec.Struct, array_like=True, gc=False):
+    """One aircraft's unbroken time under one effect. Evidence of such a time has the same form.
+
+    It is saved several times, and any of its facts but its key may change from one version to the
+    next. Fields are only ever added at the end, where an earlier release passes over them.
     """
 
     aircraft: str
     effect: Effect
-    since: float
+    named_at: float  # its `since` when it was first known
     last_seen: float  # when it was last heard under this effect
     ending: Literal["recovered", "unheard"] | None = None
     callsign: str | None = None
@@ -53,6 +79,17 @@ class Spell(msgspec.Struct, array_like=True):
     seen_to_begin: bool = False  # else `since` is only when it was first heard so
     witnessed: bool = False  # it is more than one feeder's word, and so counts as evidence
     heard: tuple[float, float] = (0.0, 0.0)  # roughly, when it began; never published
+    since: float = 0.0  # `named_at` unless it is given
+    is_whole: bool = False  # it replaces earlier versions. Until 0.6 each only added to them.
+    merged_into: str | None = None  # it was no spell of its own, but part of the one with this key
+    dated: bool = True  # else its times are those at which a backlog arrived
+    gave_way: bool = False  # it ended as the fix was lost, so it recovered later and elsewhere
+    is_provisional: bool = False  # it has stopped all ADS-B, so this is a spell only in an event
+    callsign_at: float = 0.0  # when that was heard
+    respites: tuple[Respite, ...] = ()  # those after it that a successor needs to end it
+
+    def __post_init__(self) -> None:
+        self.since = self.since or self.named_at
 
     @classmethod
     def of(cls, alert: Alert, operators: Iterable[str] = ()) -> Self:
@@ -74,7 +111,7 @@ class Spell(msgspec.Struct, array_like=True):
     @property
     def key(self) -> str:
         """The same in every version of the spell. It begins with the aircraft's address."""
-        return f"{self.aircraft}-{self.effect}-{self.since:.3f}"
+        return f"{self.aircraft}-{self.effect}-{self.named_at:.3f}"
 
     @property
     def until(self) -> float | None:
@@ -88,7 +125,9 @@ class Spell(msgspec.Struct, array_like=True):
         return replace(self, ending="unheard") if self.has_lapsed(now) else self
 
     def after(self, earlier: Self) -> Self:
-        """This version, with whatever only the earlier one knew."""
+        """The spell as this version leaves it."""
+        if self.is_whole:
+            return self
         whole = replace(
             earlier,
             last_seen=max(self.last_seen, earlier.last_seen),
@@ -97,9 +136,9 @@ class Spell(msgspec.Struct, array_like=True):
             area_event=self.area_event or earlier.area_event,
             operators=self.operators | earlier.operators,
             witnessed=self.witnessed or earlier.witnessed,
+            struck=sharpest(earlier.struck, self.struck),
+            respites=(),
         )
-        if self.struck:
-            whole._began_at(self.struck)
         if self.last:
             whole.was_at(self.last)
         for altitude_ft in self.levels_ft or ():
@@ -115,14 +154,8 @@ class Spell(msgspec.Struct, array_like=True):
 
     def began_near(self, place: Place) -> None:
         """Take in a true position, which says where it was struck if it is from near that time."""
-        if abs(place.time - self.since) <= _PLACES_START_S:
-            self._began_at(_as_of(place, self.since))
-
-    def ended_at(self, place: Place) -> None:
-        """Take in a true position from soon after the end."""
-        moved = _as_of(place, self.last_seen)
-        if not (last := self.last) or _is_sharper(moved, _as_of(last, self.last_seen)):
-            self.last = replace(moved, altitude_ft=last and last.altitude_ft)
+        if abs(place.time - self.since) <= PLACES_START_S:
+            self.struck = sharpest(self.struck, moved(place, self.since, TIMED_TO_S))
 
     def flew_at(self, altitude_ft: int | None) -> None:
         if altitude_ft is not None:
@@ -141,7 +174,7 @@ class Spell(msgspec.Struct, array_like=True):
     def told(self) -> dict[str, Any]:
         """The fields that an operator is shown."""
         struck, last = self.struck, self.last
-        is_near_end = last and self.last_seen - last.time <= _PLACES_END_S
+        is_near_end = last and self.last_seen - last.time <= _PLACES_END_S and not self.gave_way
         recovered = last if self.ending == "recovered" and is_near_end else None
         told = asdict(self) | {"until": self.until}
         for name in ("lat", "lon", "radius_km", "altitude_ft"):
@@ -149,22 +182,21 @@ class Spell(msgspec.Struct, array_like=True):
             told[f"recovered_{name}"] = getattr(recovered, name, None)
         return {name: told[name] for name in _COLUMNS.names}
 
-    def _began_at(self, place: Place) -> None:
-        if not self.struck or _is_sharper(place, self.struck):
-            self.struck = place
+
+def moved(place: Place, time: float, unsure_s: float = 0.0) -> Place:
+    """The same place at another time, with a radius that allows for the flight between."""
+    radius_km = (place.radius_km or 0.0) + _FASTEST_KM_S * (abs(time - place.time) + unsure_s)
+    return Place(time, place.lat, place.lon, round(radius_km, 2), place.altitude_ft)
 
 
-def _as_of(place: Place, time: float) -> Place:
-    """The same place at another time, with a radius that allows for the flight between.
-
-    Either time may be a second out.
-    """
-    radius_km = (place.radius_km or 0.0) + _FASTEST_KM_S * (abs(time - place.time) + 1)
-    return replace(place, time=time, radius_km=round(radius_km, 2))
+def sharpest(one: Place | None, other: Place | None) -> Place | None:
+    """The one that says more about any time that is no later than either."""
+    return min(one, other, key=_vagueness) if one and other else one or other
 
 
-def _is_sharper(place: Place, other: Place) -> bool:
-    return (place.radius_km or 0.0) < (other.radius_km or 0.0)
+def _vagueness(place: Place) -> tuple[float, ...]:
+    radius_km = (place.radius_km or 0.0) + _FASTEST_KM_S * place.time
+    return radius_km, place.time, place.lat, place.lon, -(place.altitude_ft or 0)
 
 
 def whole_spells(versions: Iterable[Spell]) -> list[Spell]:
@@ -173,7 +205,7 @@ def whole_spells(versions: Iterable[Spell]) -> list[Spell]:
     for spell in versions:
         key = spell.key
         spells[key] = spell.after(spells[key]) if key in spells else spell
-    return [*spells.values()]
+    return [each for each in spells.values() if not each.merged_into]
 
 
 def spell_table(versions: Iterable[Spell]) -> pa.Table:

@@ -12,8 +12,10 @@ from skywatch.formats.reports import Account
 from skywatch.formats.spells import Spell
 from skywatch.formats.warnings import WarningNotice
 
-FORMAT: Final = "alerts/4"
-_EARLIER_FORMATS: Final = "alerts/1", "alerts/2", "alerts/3"  # without some fields with defaults
+FORMAT: Final = "alerts/5"
+_EARLIER_FORMATS: Final = "alerts/1", "alerts/2", "alerts/3", "alerts/4"  # with fewer fields
+UNSAVED_S: Final = 20.0
+"""For which a dispatcher of 0.6 may have read of a spell, and not saved it."""
 _State = TypeVar("_State")
 
 
@@ -28,6 +30,20 @@ class Position(msgspec.Struct, array_like=True):
 
     def successor(self, shards: int) -> "Position":
         return Position(self.generation + 1, [0] * shards)
+
+    def has_passed(self, generation: int, shard: int, number: int) -> bool:
+        is_same = self.generation == generation
+        return self.numbers[shard] >= number if is_same else self.generation > generation
+
+
+class Watched(msgspec.Struct, frozen=True):
+    """How far spells and area events have been followed, which may be far less than alerts."""
+
+    position: Position  # all that the ticks up to here show of them has been saved
+    passed: float  # when the newest of those was issued
+    judged: float  # they are as they stood once every shard had judged what was sent by then
+    looked: float  # when the newest tick that they take in was issued
+    missed: list[tuple[float, float]] = []  # the latest times whose ticks were trimmed unread
 
 
 class Step(msgspec.Struct, Generic[_State], frozen=True):
@@ -46,11 +62,21 @@ class Step(msgspec.Struct, Generic[_State], frozen=True):
     events: list[EventNews] = []
     warnings: list[WarningNotice] = []
     warning_seqs: dict[str, int] = {}  # as `seqs`
+    watched: Watched | None = None  # None until 0.6, which followed them in step with alerts
+
+    @property
+    def watched_until(self) -> float:
+        return self.watched.judged if self.watched else self.time
+
+    @property
+    def settled_until(self) -> float:
+        """A successor reads later ticks again, and so must have the spells that they show."""
+        return self.watched.passed if self.watched else self.time - UNSAVED_S
 
 
 def encode_step(step: Step[Any]) -> bytes:
     """The last release passes over the fields that it does not know."""
-    return pack(FORMAT if edition.in_force >= 3 else _EARLIER_FORMATS[-1], step)
+    return pack({4: FORMAT, 3: "alerts/4"}.get(edition.in_force, "alerts/3"), step)
 
 
 def decode_step(data: bytes, kind: type[Step[Any]] = Step[msgspec.Raw]) -> Step[Any]:

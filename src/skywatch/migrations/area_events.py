@@ -68,7 +68,7 @@ def adopt_checkpoint(state: Dispatcher, step: EarlierStep) -> None:
         for each in state.incidents()
         for alert in (each.opened, each.latest)
     ]
-    state.save(spells_in(replace(step, deliveries=told)), step.time)
+    state.save(spells_in(replace(step, deliveries=told)))
 
 
 def adopt_step(state: Dispatcher, step: Step[Any]) -> None:

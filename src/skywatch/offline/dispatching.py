@@ -1,4 +1,6 @@
-"""What a cluster's dispatcher does, for the outcomes of one recording."""
+"""What a cluster's dispatcher and its watcher do, in turn, for the outcomes of one recording."""
+
+from copy import deepcopy
 
 from skywatch.core.engine.outcome import Outcome
 from skywatch.formats.alerts import Delivery, Notice
@@ -6,15 +8,46 @@ from skywatch.formats.routes import Routes
 from skywatch.formats.spells import Spell
 from skywatch.formats.steps import Position, Step
 from skywatch.formats.warnings import WarningNotice
-from skywatch.live.delivery import dispatching, source
+from skywatch.live.delivery.alerting import Alerting
 from skywatch.live.delivery.dispatch import Dispatcher
+from skywatch.live.delivery.watching import Watching
+
+
+class BothLoops:
+    """As if the watcher always answered at once."""
+
+    def __init__(self, state: Dispatcher) -> None:
+        self.watching, self.alerting = Watching(deepcopy(state)), Alerting(state)
+
+    def take(self, outcome: Outcome, routes: Routes | None = None) -> None:
+        self.watching.take(outcome, routes)
+        if outcome.incidents:
+            self.watching.group()
+            self._learn()
+        self.alerting.take(outcome, routes)
+        self.alerting.tell()
+
+    def review(self, now: float, judged: float) -> None:
+        if self.watching.reach(now, judged):
+            self.watching.look()
+            self._learn()
+            self.alerting.tell()
+
+    def step(self, time: float, position: Position) -> Step[None]:
+        self._learn()
+        self.alerting.tell()
+        return self.alerting.step(time, position)
+
+    def _learn(self) -> None:
+        self.alerting.learn(findings := self.watching.findings())
+        self.alerting.warn((each, ()) for each in findings.warnings)
 
 
 class Dispatching:
     def __init__(self, *, locates: bool = True) -> None:
         """Unless it `locates` sources, which takes most of its time, it gives no warnings."""
         self.steps: list[Step[None]] = []
-        self._own, self._locates = dispatching.Dispatching(Dispatcher()), locates
+        self._own, self._locates = BothLoops(Dispatcher()), locates
         self._now = self._saved = 0.0
 
     @property
@@ -34,23 +67,16 @@ class Dispatching:
         own, self._now = self._own, outcome.issued
         own.take(outcome, routes)
         own.review(self._now, self._now)
-        self._look_ahead()
-        if own.is_urgent or self._now >= self._saved + 1:
+        if self._locates:
+            own.watching.look_ahead()
+        if self._now >= self._saved + 1:
             self._save()
 
     def finish(self) -> list[Notice]:
         """Ends the area events that go on, and returns every notice."""
-        self._own.finish()
+        self._own.watching.finish()
         self._save()
         return [each for step in self.steps for each in step.notices]
-
-    def _look_ahead(self) -> None:
-        watch = self._own.watch
-        while self._locates and watch.outlooks.unfitted:
-            name, flights = watch.outlooks.unfitted.popitem()
-            watch.place_source(name, source.fit(flights()))
-        while watch.outlooks.forecasts:
-            self._own.warn((each, ()) for each in watch.outlooks.forecasts.popitem()[1]())
 
     def _save(self) -> None:
         step, self._saved = self._own.step(self._now, Position(0, [])), self._now

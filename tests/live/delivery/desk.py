@@ -5,9 +5,9 @@ from msgspec.structs import replace
 from skywatch.formats.spells import whole_spells
 from skywatch.formats.steps import Position, decode_step, encode_step
 from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.delivery.steps import DispatcherStep, advance
+from skywatch.offline.dispatching import BothLoops
 from tests.live.delivery.outcomes import OPERATORS
 
 REGIONS = Regions(OPERATORS)
@@ -15,12 +15,12 @@ REGIONS = Regions(OPERATORS)
 
 class Desk:
     def __init__(self):
-        self.dispatching, self.rebuilt, self.steps = Dispatching(Dispatcher()), Dispatcher(), []
+        self.dispatching, self.rebuilt, self.steps = BothLoops(Dispatcher()), Dispatcher(), []
         self.now = 0.0
 
     @property
     def state(self):
-        return self.dispatching.state
+        return self.dispatching.alerting.state
 
     @property
     def notices(self):
@@ -44,7 +44,7 @@ class Desk:
 
     def fail_over(self):
         checkpoint = encode_step(replace(self.steps[-1], state=self.state))
-        self.dispatching = Dispatching(decode_step(checkpoint, DispatcherStep).state)
+        self.dispatching = BothLoops(decode_step(checkpoint, DispatcherStep).state)
 
     def described(self):
         return [self.state.areas.describe(name, self.now) for name in self.state.areas.events]

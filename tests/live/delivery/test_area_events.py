@@ -8,9 +8,9 @@ from skywatch.formats.alerts import event_table
 from skywatch.formats.steps import Position
 from skywatch.live.delivery.crowds import REACH_KM
 from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.delivery.steps import advance
 from skywatch.live.delivery.stories import length, points
+from skywatch.offline.dispatching import BothLoops
 from tests.live.delivery.desk import REGIONS, Desk
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, outcome, verdict, with_fix
 
@@ -149,7 +149,7 @@ def test_of_two_announced_events_that_meet_the_younger_merges_and_its_heir_gains
 @pytest.mark.parametrize("seed", [0, 1, 2, 32, 79])
 def test_any_history_gives_each_operator_one_opening_and_one_ending(seed):
     rng, state, rebuilt = np.random.default_rng(seed), Dispatcher(), Dispatcher()
-    now, flying, dispatching, told = BEGAN, {}, Dispatching(state), {}
+    now, flying, dispatching, told = BEGAN, {}, BothLoops(state), {}
     for last in [False] * 300 + [True]:
         now += 1900 if last else int(rng.choice([1, 1, 1, 10, 60, 700]))
         changes = []
@@ -265,7 +265,9 @@ def test_a_far_spoof_that_its_hearers_no_longer_find_is_over_uncleared(km, witne
     run.at(0, *(replace(each, largest_offset_km=km) for each in ring(3, "opened")), verdicts=rows)
     for row in rows:
         row["verdict"], row["witnesses"] = Verdict.INSUFFICIENT_COVERAGE, witnesses
-    run.at(40, verdicts=rows * 80)
+    later = np.tile(np.concatenate(rows), 80)
+    later["time"] = BEGAN + (1 + np.arange(240) // 3) / 2
+    run.at(41, verdicts=later[:, None])
     assert run.at(91) == [("ended", {"west": 2})] * ends
 
 

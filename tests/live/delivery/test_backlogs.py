@@ -67,14 +67,12 @@ def spells(frames):
 def test_a_spell_is_told_whole_whichever_part_of_it_comes_in_a_backlog(instead, stall, drain_s):
     frames = flight(instead)
     told = spells(stalled(frames, *stall, drain_s) if any(stall) else frames)
-    first, last = (pick(told, key=lambda each: each.since) for pick in (min, max))
-    # A spell keeps its start. So a backlog of its beginning may come too late to be a part of it.
-    assert first is last or (stall, len(told), first.until) == ((20, 35), 2, last.since)
+    (spell,) = told
     assert {each.effect for each in told} == {"degraded" if instead == POOR else "no_fix"}
     within_s = 5 if instead == VELOCITY else 2.6  # other frames only hint at it
-    assert (first.since - START, last.last_seen - START) == pytest.approx((25, 45), abs=within_s)
-    assert first.operators == {"west"} and first.struck and (first.witnessed or instead == POOR)
-    assert last.ending == "recovered" or drain_s
+    assert (spell.since - START, spell.last_seen - START) == pytest.approx((25, 45), abs=within_s)
+    assert spell.operators == {"west"} and spell.struck and (spell.witnessed or instead == POOR)
+    assert spell.ending == "recovered" or drain_s
 
 
 def test_one_slow_line_neither_doubles_a_spell_nor_makes_one_up():

@@ -24,7 +24,7 @@ def test_a_pulsing_jammer_costs_no_more_as_it_goes_on():
     sky, sizes = parked(100, 300), []
     for times in 8, 40:
         pulse(sky, times)
-        sizes.append((len(sky.dispatching.spells.followed), len(sky.state.spells)))
+        sizes.append((len(sky.dispatching.watching.spells.followed), len(sky.state.spells)))
     assert all(late <= 1.3 * early for early, late in zip(*sizes, strict=True))
     (event,) = sky.going_on()
     assert [each.area_event for each in sky.spells] == [event.area_event] * 48 * event.no_fix_count

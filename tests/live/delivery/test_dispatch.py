@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from skywatch.base.packing import pack, unpack
 from skywatch.formats.alerts import alert_table
 from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.delivery.regions import Regions
+from skywatch.offline.dispatching import BothLoops
 from tests.live.delivery.outcomes import (
     BEGAN,
     EAST,
@@ -24,12 +24,12 @@ REGIONS = Regions(OPERATORS)
 
 
 def run(*outcomes, dispatcher=None):
-    dispatching = Dispatching(dispatcher or Dispatcher())
+    dispatching = BothLoops(dispatcher or Dispatcher())
     for each in outcomes:
         dispatching.take(each, REGIONS.route(each))
     for now in outcomes[-1].issued + np.arange(10.0):
         dispatching.review(float(now), float(now))
-    return dispatching.deliveries
+    return dispatching.alerting.unsaved.deliveries
 
 
 def told(deliveries, operator):
@@ -129,4 +129,4 @@ def test_a_checkpoint_and_the_deliveries_after_it_rebuild_the_dispatcher():
     rebuilt = unpack("test/1", pack("test/1", original), Dispatcher)
     for delivery in run(*outcomes[20:], dispatcher=original):
         rebuilt.apply(delivery)
-    assert replace(rebuilt, areas=original.areas) == original  # events have news of their own
+    assert replace(rebuilt, areas=original.areas, spells=original.spells) == original

@@ -10,9 +10,9 @@ from skywatch.formats.reports import Account, Flight, Footprint
 from skywatch.formats.spells import LAPSES_S
 from skywatch.formats.steps import Position, Step, decode_step, encode_step
 from skywatch.live.delivery import steps
-from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.gateway.history import AlertTables
 from skywatch.live.gateway.searches import SpellSearch
+from skywatch.offline.dispatching import BothLoops
 from skywatch.storage.log import Entry
 from tests.live.delivery.airspace import Airspace, Disc
 from tests.live.delivery.outcomes import EAST, WEST
@@ -49,7 +49,7 @@ def test_an_event_keeps_its_id_and_its_counts_through_an_upgrade(
         writer = await log.take_over()
         for entry in entries:
             await writer.append(entry)
-        sky.dispatching = Dispatching((await steps.recover(log, writer.last))[0])
+        sky.dispatching = BothLoops((await steps.recover(log, writer.last))[0])
         sky.rebuilt, _ = await steps.recover(log, writer.last)
 
     simulate(take_over, 0)
@@ -123,7 +123,7 @@ def test_every_spell_ends_though_the_last_release_took_a_turn(monkeypatch, goes_
         log = await world.store("a").log("alerts")
         writer = await log.take_over()
         await writer.append(as_the_last_release_saves(checkpoint) if goes_back else checkpoint)
-        sky.dispatching = Dispatching((await steps.recover(log, writer.last))[0])
+        sky.dispatching = BothLoops((await steps.recover(log, writer.last))[0])
         sky.rebuilt, _ = await steps.recover(log, writer.last)
 
     simulate(take_over, 0)

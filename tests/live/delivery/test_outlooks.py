@@ -5,7 +5,6 @@ import pytest
 
 from skywatch.base import edition
 from skywatch.formats.warnings import AHEAD_S
-from skywatch.live.delivery import source
 from skywatch.live.delivery.forecasts import addressed
 from skywatch.live.delivery.stories import length, points
 from tests.live.delivery.airspace import STEP_S, Airspace, Disc, degrees
@@ -16,12 +15,10 @@ class Watched(Airspace):
     """Its sources are fitted, and its forecasts made, after each step."""
 
     def take(self, outcome):
-        watch = self.dispatching.watch
-        while watch.outlooks.unfitted:
-            name, flights = watch.outlooks.unfitted.popitem()
-            watch.place_source(name, source.fit(flights()))
-        while watch.outlooks.forecasts:
-            self.dispatching.warn(addressed(watch.outlooks.forecasts.popitem()[1](), REGIONS))
+        self.dispatching.watching.look_ahead()
+        findings = self.dispatching.watching.findings()
+        self.dispatching.alerting.learn(findings)
+        self.dispatching.alerting.warn(addressed(findings.warnings, REGIONS))
         return super().take(outcome)
 
     @property

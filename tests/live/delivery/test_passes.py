@@ -1,4 +1,5 @@
 import asyncio
+from collections import deque
 
 import pytest
 from msgspec.structs import replace
@@ -6,7 +7,7 @@ from msgspec.structs import replace
 from skywatch.base import edition
 from skywatch.cluster.logs import INTERFERENCE
 from skywatch.formats.reports import Place, decode_passes, encode_passes, total
-from skywatch.live.delivery.passes import PassCounter
+from skywatch.live.delivery.passes import PassCounter, save
 from tests.live.delivery.outcomes import BEGAN, WEST, outcome, with_fix, without_fix
 from tests.storage.log.fake import simulate
 
@@ -19,7 +20,7 @@ def test_a_flight_counts_once_in_a_cell_and_again_in_the_next_hour():
             jammed = fixed["aircraft"][: 3 * (BEGAN - 30 < now < BEGAN)].tolist()
             counter.take_affected(dict.fromkeys(jammed, Place(now, *WEST, 1, None)), now)
             counter.take(replace(outcome(issued=now), fixed=fixed[len(jammed) :]))
-        saving = asyncio.create_task(counter.save(store))
+        saving = asyncio.create_task(save(store, deque(counter.finished())))
         entries = (await store.ledger(INTERFERENCE)).read(1, 3)
         saved = [decode_passes(entry.data) async for entry in entries]
         saving.cancel()
@@ -36,7 +37,7 @@ def test_a_new_dispatcher_counts_a_flight_again_only_in_its_next_cell():
             fixed["lat"], fixed["lon"] = at = WEST if now < BEGAN + 180 else (51.0, 5.0)
             counter.take(replace(outcome(issued=now), fixed=fixed, no_fix=without_fix(1, 0, now)))
             counter.take_affected({0x100: Place(now, *at, 1, None)}, now)
-        entries = [counter._full.get_nowait().counts for _ in range(counter._full.qsize())]
+        entries = [each.counts for each in counter.finished()]
         counted.append(sum(each[:, :2].sum(axis=0) for each in entries).tolist())
     assert counted == [[11, 1], [11, 1]]
 
@@ -50,5 +51,5 @@ def test_a_flight_counts_in_its_band_unless_its_level_is_unknown(monkeypatch, in
     for now in range(BEGAN, BEGAN + 31, 5):
         counter.take_affected({1: Place(now, *WEST, 1, 29_975)}, now)
         counter.take(replace(outcome(issued=now), fixed=fixed))
-    saved = decode_passes(encode_passes(total(0, [counter._full.get_nowait()])))
+    saved = decode_passes(encode_passes(total(0, counter.finished())))
     assert saved.counts.tolist() == [[5, 1, 1, 0, 1, 0, 1, 1, 1, 0][:width]]

@@ -4,12 +4,11 @@ import numpy as np
 import pytest
 
 from skywatch.formats.reports import Account
-from skywatch.formats.steps import Position
 from skywatch.live.airspace.chart import Chart
-from skywatch.live.delivery import tenure, watch
+from skywatch.live.delivery import watch
 from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.dispatching import Dispatching
 from skywatch.live.gateway.reports.report import make_report
+from skywatch.offline.dispatching import BothLoops
 from tests.live.delivery.airspace import KM_S, STEP_S, Airspace, Disc
 from tests.live.delivery.outcomes import BEGAN, outcome
 from tests.live.delivery.test_area_events import ring
@@ -245,20 +244,14 @@ def test_a_few_without_a_fix_from_the_start_may_be_broken_so_they_are_spells_and
 def test_a_storm_of_alerts_is_grouped_in_few_looks_and_names_its_event_at_once(monkeypatch):
     looks, group = [], watch.Watch.group
     monkeypatch.setattr(watch.Watch, "group", lambda *each: looks.append(group(*each)))
-    dispatching, changes = Dispatching(Dispatcher()), ring(1000, "opened")
+    dispatching, changes = BothLoops(Dispatcher()), ring(1000, "opened")
     for tick in range(100):
         dispatching.take(outcome(changes=changes[tick::100], issued=BEGAN + tick / 100))
-    assert len(dispatching.deliveries) == 1000 and len(looks) < 20
-    assert len({each.alert.area_event for each in dispatching.deliveries} - {None}) == 1
-
-
-def test_an_error_in_grouping_holds_up_no_alert(monkeypatch):
-    monkeypatch.setattr(watch.Watch, "group", lambda *_: 1 / 0)
-    dispatching = Dispatching(Dispatcher(), tenure._sparing_alerts)
-    dispatching.take(outcome(changes=ring(5, "opened")))
-    dispatching.review(BEGAN + 1, BEGAN + 1)
-    step = dispatching.step(BEGAN + 1, Position(0, []))
-    assert len(step.deliveries) == len(step.spells) == 5
+    assert len(dispatching.alerting.unsaved.deliveries) == 1000 and len(looks) < 20
+    assert (
+        len({each.alert.area_event for each in dispatching.alerting.unsaved.deliveries} - {None})
+        == 1
+    )
 
 
 def test_a_few_that_fly_out_of_a_small_event_beside_a_large_one_do_not_end_it():

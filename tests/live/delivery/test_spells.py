@@ -4,8 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.core.engine.outcome import Verdict
-from skywatch.formats.spells import spell_table
-from skywatch.live.delivery.spells import Spells
+from skywatch.formats.spells import Spell, spell_table
+from skywatch.formats.steps import Position, Step, encode_step
+from skywatch.live.gateway.history import AlertTables
+from skywatch.live.gateway.reports.digests import own_rows
+from skywatch.live.gateway.searches import SpellSearch
+from skywatch.storage.log import Entry
 from tests.live.delivery.airspace import Airspace, Disc, degrees
 from tests.live.delivery.desk import Desk
 from tests.live.delivery.outcomes import (
@@ -18,6 +22,9 @@ from tests.live.delivery.outcomes import (
     verdict,
     without_fix,
 )
+from tests.live.delivery.stage import Script
+
+STATES = "opened", "closed"
 
 
 def listed(desk, after_s, since=BEGAN, **fields):
@@ -103,22 +110,99 @@ def test_one_feeders_word_makes_no_spell():
     assert not desk.spells
 
 
-@pytest.mark.parametrize(("heard_until", "ending"), [(40, "recovered"), (20, "unheard")])
-@pytest.mark.parametrize("recalled_at", [45, 60])
-def test_a_handover_is_not_taken_for_a_silence(heard_until, ending, recalled_at):
-    (desk := Desk()).take(outcome(changes=[change(1, "opened", WEST, at=EAST)]))
-    saved = [each for step in desk.steps for each in step.spells][-1:]
-    successor, earlier = Spells(saved), Spells(saved)
+def test_a_fix_that_degrades_and_is_then_lost_ends_there_and_recovers_with_the_fix():
+    (script := Script()).listed("degraded", 7, 10, 30, regained=False)
+    script.listed("no_fix", 7, 30, 150)
+    during, _ = script.undisturbed(40)
+    after, lost = script.undisturbed(160)
+    assert [during.until, after.until] == pytest.approx([BEGAN + 30] * 2, abs=2)
+    assert (during.ending, after.ending, lost.ending) == ("unheard", "recovered", "recovered")
+    assert after.told()["recovered_lat"] is None
 
-    def hear(spells, seconds, word):
-        for now in seconds:
-            row = verdict(1, WEST, began=BEGAN, time=BEGAN + now)
-            row["verdict"] = word
-            spells.take(outcome([row], issued=BEGAN + now), None)
 
-    hear(earlier, range(1, heard_until), Verdict.SUSPECT)
-    hear(successor, range(40, recalled_at), Verdict.CLEAN)
-    successor.recall(earlier)
-    hear(successor, range(recalled_at, 60), Verdict.CLEAN)
-    (each,) = successor.followed.values()
-    assert (each.spell.ending, each.spell.until) == (ending, BEGAN + heard_until - 1)
+def test_a_spoof_that_is_found_long_after_it_ended_is_not_called_unheard():
+    found = replace(change(1, "opened", WEST, issued=BEGAN + 60), spoofed_from=BEGAN + 0.0)
+    found = replace(found, time=BEGAN + 25.0, spoofed_until=BEGAN + 25.0)
+    (desk := Desk()).take(outcome(changes=[found], issued=BEGAN + 60))
+    spoofed_for(desk, 15, Verdict.CLEAN)
+    assert [(e.since, e.until, e.ending) for e in desk.spells] == [(BEGAN, BEGAN + 25, "recovered")]
+
+
+@pytest.mark.parametrize("order", [(0, 100, 200), (200, 0, 100), (100, 200, 0)])
+def test_episodes_that_are_over_may_come_in_any_order_beside_one_that_goes_on(order):
+    (desk := Desk()).take(
+        outcome(
+            changes=[change(1, "opened", WEST, began=BEGAN + 300, issued=BEGAN + 300)],
+            issued=BEGAN + 300,
+        )
+    )
+    for since in order:
+        times = {"spoofed_from": BEGAN + since, "spoofed_until": BEGAN + since + 15.0}
+        told = (change(1, state, WEST, began=BEGAN + since, issued=BEGAN + 301) for state in STATES)
+        desk.take(outcome(changes=[replace(each, **times) for each in told], issued=BEGAN + 301))
+    told = sorted((each.since - BEGAN, each.until, each.ending) for each in desk.spells)
+    ended = [(since, BEGAN + since + 15, "recovered") for since in (0, 100, 200)]
+    assert told == [*ended, (299.5, None, None)]
+
+
+def test_two_incidents_that_give_one_start_have_a_spell_each():
+    told = [change(1, "opened", WEST, began=BEGAN + n) for n in range(2)]
+    (desk := Desk()).take(outcome(changes=told))
+    assert [each.incident for each in desk.spells] == [each.incident for each in told]
+
+
+def test_a_spell_takes_its_callsign_from_its_verdicts():
+    (desk := Desk()).take(outcome(changes=[change(1, "opened", WEST)]))
+    (row := verdict(1, EAST, began=BEGAN, time=BEGAN + 1))["callsign"] = 0x041041C71C71
+    desk.take(outcome([row], issued=BEGAN + 1))
+    assert [each.callsign for each in desk.spells] == ["AAAA1111"]
+
+
+def test_a_suspect_that_loses_its_fix_is_placed_no_better_than_the_crowd_placed_it():
+    (desk := Desk()).take(outcome(changes=[change(0x100, "opened", WEST)]))
+    (row := verdict(0x100, EAST, heard=WEST, began=BEGAN, time=BEGAN + 20))["true_radius_km"] = 60
+    desk.take(outcome([row], issued=BEGAN + 20))
+    listed(desk, 24, since=BEGAN + 20)
+    struck = desk.spells[-1].struck
+    assert (desk.spells[-1].effect, struck.lat, struck.lon) == ("no_fix", *WEST)
+    assert struck.radius_km >= 60
+
+
+def test_the_index_follows_spells_that_widen_and_join():
+    since, tables = BEGAN // 3600 * 3600 + 3600, AlertTables(":memory:")
+    own = {"operators": frozenset(["west"]), "area_event": "area-000001-1", "is_whole": True}
+    early, late = (Spell("000001", "no_fix", since + s, since + s + 5, **own) for s in (10, 30))
+    whole = replace(late, since=since - 20.0, ending="recovered")
+    versions = [early, late], [replace(early, merged_into=late.key, ending="unheard"), whole]
+    for number, spells in enumerate(versions, 1):
+        step = Step(since + 40, Position(0, []), [], {}, None, spells=spells)
+        tables.add([Entry(number=number, epoch=1, data=encode_step(step))])
+    tables.audit()
+    assert tables.spells("west", SpellSearch(until=since - 10))[0] == [whole]
+    assert tables.spells("west", SpellSearch())[0] == tables.spells_since(0) == [whole]
+    assert [each for _, each in tables.joined("west", whole.area_event, 0)] == [whole]
+    assert tables.spells_of(whole.area_event) == [whole]
+    assert own_rows(tables.digests(0, since + 100), "west")["lasted_s"].tolist() == [55]
+
+
+def test_an_incident_whose_start_moves_back_widens_its_spell():
+    (desk := Desk()).take(outcome(changes=[opened := change(1, "opened", WEST)]))
+    earlier = replace(opened, state="updated", spoofed_from=BEGAN - 50.0, issued=BEGAN + 1.0)
+    desk.take(outcome(changes=[earlier], issued=BEGAN + 1))
+    assert [(each.since, each.named_at) for each in desk.spells] == [(BEGAN - 50, BEGAN - 0.5)]
+
+
+def test_episodes_that_were_over_when_found_make_an_event_of_their_own_time():
+    times = {"spoofed_from": BEGAN - 100.0, "spoofed_until": BEGAN - 75.0}
+    told = [change(n, state, (50, 5 + n / 9), at=EAST) for n in range(1, 9) for state in STATES]
+    (desk := Desk()).take(outcome(changes=[replace(each, **times) for each in told]))
+    desk.take(outcome(issued=BEGAN + 2))
+    (event,) = desk.described()
+    assert {each.area_event for each in desk.spells} == {event.area_event}
+    assert {name: getattr(event, name) for name in times} == times
+
+
+def test_an_operator_who_is_sent_only_a_jammed_aircrafts_track_has_its_spell():
+    listed(desk := Desk(), 10)
+    desk.take(replace(outcome(issued=BEGAN + 11), tracks=point(0x100, EAST, time=BEGAN + 10.5)))
+    assert [each.operators for each in desk.spells] == [{"west", "east"}]

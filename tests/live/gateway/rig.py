@@ -5,6 +5,7 @@ import contextlib
 import json
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import structlog
@@ -23,11 +24,13 @@ from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.gateway.app import make_app
 from skywatch.live.gateway.node import open_gateway
+from tests.live.delivery.hosts import InProcess
 from tests.live.delivery.outcomes import OPERATORS, outcome
 from tests.storage.log.fake import MACHINES, World
 
 REGIONS = Regions(OPERATORS)
 WAIT_S = 30
+_OUTLOOKS = ThreadPoolExecutor(2)
 
 
 def make_layout(*shard_counts):
@@ -123,7 +126,8 @@ class Rig:
         await self.start_dispatcher("a")
 
     async def start_dispatcher(self, machine):
-        self.dispatcher = self.create_task(dispatcher.run(await self._node(machine)))
+        self.dispatching, self.hosts = await self._node(machine), InProcess(_OUTLOOKS.submit)
+        self.dispatcher = self.create_task(dispatcher.serve(self.dispatching, self.hosts))
 
     def create_task(self, work):
         self._tasks.append(asyncio.create_task(work))

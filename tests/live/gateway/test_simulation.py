@@ -27,6 +27,7 @@ from skywatch.live.gateway import feed, pages, sending, streams, verdicts
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.node import open_gateway
+from tests.live.delivery.hosts import InProcess
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, late, lost, outcome, verdict
 from tests.live.gateway.rig import (
     Shard,
@@ -286,7 +287,7 @@ async def failover(world):
     doors = {machine: asyncio.Queue() for machine in MACHINES}
 
     async def dispatch(store):
-        await dispatcher.run(await make_node(store, LAYOUT, clock))
+        await dispatcher.serve(await make_node(store, LAYOUT, clock), InProcess())
 
     async def serve(store):
         async with asyncio.TaskGroup() as group:

@@ -83,11 +83,16 @@ class Dispatcher(msgspec.Struct):
         """Make the marks on these incidents lapse, if they are open."""
         return [self._repeat(name, now, renewed=now) for name in names if name in self.open]
 
-    def save(self, spells: Iterable[Spell], time: float) -> None:
+    def save(self, spells: Iterable[Spell]) -> None:
         """Take in the spells of a step that this dispatcher or an earlier one made."""
         for spell in spells:
             key = spell.key
             self.spells[key] = spell.after(self.spells[key]) if key in self.spells else spell
+            if spell.merged_into:
+                del self.spells[key]
+
+    def thin(self, time: float) -> None:
+        """No tick from before that time will be read again."""
         if (thinned := time // _THIN_S * _THIN_S) > self.thinned:
             spent = self.spent(self.spells, time)
             self.spells = {key: each for key, each in self.spells.items() if key not in spent}

@@ -1,13 +1,13 @@
 """The dispatcher node. A standby keeps no state: the alert log holds all that a tenure needs."""
 
 import asyncio
-
-import scipy.special  # noqa: F401 (or the first alert would wait for it to load)
+import contextlib
 
 from skywatch.cluster.logs import ALERTS, INTERFERENCE, INTERFERENCE_DAYS, PAGES, WEBHOOKS
 from skywatch.cluster.node import Node
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.tenure import Tenure
+from skywatch.live.delivery.watcher_link import Hosts, Processes
 from skywatch.live.delivery.webhooks import Webhooks
 from skywatch.storage.log import Duty, Log
 
@@ -15,6 +15,11 @@ MAX_LAG_S = 2.0
 
 
 async def run(node: Node) -> None:
+    async with contextlib.aclosing(Processes()) as processes:
+        await serve(node, processes)
+
+
+async def serve(node: Node, hosts: Hosts) -> None:
     log = await node.store.log(ALERTS)
     # A new one has no leader at first.
     ledgers = WEBHOOKS, PAGES, INTERFERENCE, INTERFERENCE_DAYS
@@ -26,11 +31,10 @@ async def run(node: Node) -> None:
     )
     while True:
         tenure, node.facts["duty"] = None, "standby"
+        await hosts.prepare()
         async with duty.tenure() as writer:
-            tenure, node.facts["duty"] = Tenure(node), "active"
-            async with asyncio.TaskGroup() as group:
-                group.create_task(_post_webhooks(node, log))
-                await tenure.run(log, writer)
+            tenure, node.facts["duty"] = Tenure(node, hosts), "active"
+            await tenure.run(log, writer, lambda: _post_webhooks(node, log))
 
 
 async def _post_webhooks(node: Node, log: Log) -> None:

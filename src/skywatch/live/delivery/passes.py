@@ -8,6 +8,7 @@ Each day's total goes to a second ledger, which is never trimmed.
 
 import asyncio
 import contextlib
+from collections import deque
 from typing import Final, TypeAlias
 
 import numpy as np
@@ -54,7 +55,7 @@ class PassCounter:
         self._began = 0.0  # of this entry
         self._within: dict[int, tuple[int, bool]] = {}  # by aircraft: its cell, and if affected
         self._rows: list[_Row] = []
-        self._full = asyncio.Queue[Passes]()
+        self._full: list[Passes] = []
 
     def take(self, outcome: Outcome) -> None:
         fixed = outcome.fixed
@@ -75,7 +76,8 @@ class PassCounter:
                 rows, self._rows = np.array(self._rows, np.int64), []
                 counts = np.zeros((len(rows), COLUMNS // 2, 2), np.int32)
                 counts[:, 0] = counts[np.arange(len(rows)), rows[:, 1]] = rows[:, 2:]
-                self._full.put_nowait(Passes(self._began, rows[:, 0], counts.reshape(-1, COLUMNS)))
+                passes = Passes(self._began, rows[:, 0], counts.reshape(-1, COLUMNS))
+                self._full.append(total(self._began, [passes]))
             if self._began and began // HOUR_S != self._began // HOUR_S:
                 self._within, self._inherited, self._inherited_until = {}, set(), 0.0
             self._began = began
@@ -85,13 +87,10 @@ class PassCounter:
         self._rows += (row for address, row in entered.items() if address not in self._inherited)
         self._inherited -= places.keys()
 
-    async def save(self, store: Store) -> None:
-        ledger = await store.ledger(INTERFERENCE)
-        while True:
-            passes = await self._full.get()
-            number = await ledger.append(encode_passes(total(passes.time, [passes])))
-            if number > KEPT_ENTRIES and number % _TRIM_ENTRIES == 0:
-                await ledger.trim(number - KEPT_ENTRIES)
+    def finished(self) -> list[Passes]:
+        """Returns the entries that have become full since the last call."""
+        full, self._full = self._full, []
+        return full
 
     def _enter_fixed(self, fixed: Array) -> dict[int, _Row]:
         altitude_ft = np.where(fixed["altitude_m"], (fixed["altitude_m"] / _FOOT_M).round(), np.nan)
@@ -111,6 +110,17 @@ class PassCounter:
                 self._within[address] = cell, affected
                 rows[address] = cell, band, cell != before, affected
         return rows
+
+
+async def save(store: Store, entries: deque[Passes]) -> None:
+    """Each leaves the queue as it is sent, since one that was saved twice would count twice."""
+    ledger = await store.ledger(INTERFERENCE)
+    while True:
+        await asyncio.sleep(1)
+        while entries:
+            number = await ledger.append(encode_passes(entries.popleft()))
+            if number > KEPT_ENTRIES and number % _TRIM_ENTRIES == 0:
+                await ledger.trim(number - KEPT_ENTRIES)
 
 
 async def add_up_days(store: Store) -> None:

@@ -10,7 +10,7 @@ from typing import Generic, NamedTuple, Self, TypeVar
 
 from skywatch.formats.alerts import Delivery, Notice
 from skywatch.formats.coverage import GapNotice
-from skywatch.formats.steps import decode_step
+from skywatch.formats.steps import Watched, decode_step
 from skywatch.formats.warnings import WarningNotice
 from skywatch.live.delivery.dispatch import REMEMBER_CLOSED_S, Dispatcher, Incident
 from skywatch.live.delivery.steps import DispatcherStep, advance, recover
@@ -50,6 +50,7 @@ class SavedAlerts:
         self.log, self.number = log, number
         self.state = state
         self.time = time  # of the newest step
+        self.watched: Watched | None = None
         self._recent: dict[str, deque[Delivery]] = defaultdict(lambda: deque(maxlen=RECENT_ALERTS))
         self.events = SavedNotices(self, state.areas.seqs, lambda s: (s.notices, s.notice_seqs))
         self.gaps = SavedNotices(self, state.gaps.seqs, lambda s: (s.gaps, s.gap_seqs))
@@ -63,7 +64,9 @@ class SavedAlerts:
     async def load(cls, log: Log) -> Self:
         number = await log.last_hint()
         state, step = await recover(log, number)
-        return cls(log, number, state, step.time if step else 0.0)
+        alerts = cls(log, number, state, step.time if step else 0.0)
+        alerts.watched = step.watched if step else None
+        return alerts
 
     async def follow(self) -> None:
         async for entry in self.log.follow(self.number + 1):
@@ -75,7 +78,7 @@ class SavedAlerts:
             for delivery in step.deliveries:
                 for operator in delivery.seqs:
                     self._recent[operator].append(delivery)
-            self.number, self.time = entry.number, step.time
+            self.number, self.time, self.watched = entry.number, step.time, step.watched
             grown, self.grown = self.grown, asyncio.Event()
             grown.set()
 

@@ -13,7 +13,8 @@ from skywatch.core.engine.sequencing.position.cpr import FOOT_M
 from skywatch.core.physics import FASTEST_M_S
 from skywatch.formats.reports import Place
 from skywatch.live.delivery.falsehoods import Falsehoods
-from skywatch.live.delivery.spells import QUIET_S, UNHEARD_S, Followed
+from skywatch.live.delivery.pasts import QUIET_S, UNHEARD_S
+from skywatch.live.delivery.spells import Followed
 from skywatch.live.delivery.stories import length, points
 from skywatch.live.delivery.traffic import COUNTED_S, Census
 
@@ -38,7 +39,9 @@ class Scene:
         self.last_seen = np.array([each.last_seen for each in spells])
         self.is_spoofed = np.array([each.effect == "spoofed" for each in spells], bool)
         self.is_degraded = np.array([each.effect == "degraded" for each in spells], bool)
-        self.has_recovered = np.array([each.ending == "recovered" for each in spells], bool)
+        self.has_recovered = np.array(
+            [e.ending == "recovered" and not e.gave_way for e in spells], bool
+        )
         self.is_witnessed = np.array([each.witnessed for each in spells], bool)
         self.seen_to_begin = np.array([each.seen_to_begin for each in spells], bool)
         stands_s = np.where(self.is_spoofed, UNHEARD_S, QUIET_S)

@@ -30,7 +30,8 @@ def advance(state: Dispatcher, step: Step[Any]) -> None:
         state.gaps.note(gap)
     for warning in step.warnings:
         state.warnings.note(warning)
-    state.save(spells_in(step), step.time)
+    state.save(spells_in(step))
+    state.thin(step.settled_until)
 
 
 def encode(step: Step[Any], state: Dispatcher, number: int) -> bytes:

@@ -125,7 +125,8 @@ class Watch:
     def _due(self, scene: Scene, now: float) -> Array:
         """Spells in no event, most urgent first. Each has its turn less often as it grows old."""
         is_ripe = scene.is_spoofed | (now >= scene.learned + RIPE_S) & scene.is_counted
-        is_short = ~scene.is_spoofed & (now < scene.learned + SAME_STROKE_S)  # and over before ripe
+        is_short = now < scene.learned + SAME_STROKE_S  # and over before it was ripe, or known
+        is_short &= ~scene.is_spoofed | (scene.learned > scene.since)
         rows = np.flatnonzero(scene.is_free & is_ripe & (scene.is_open | is_short))
         keys = [scene.spells[row].key for row in rows.tolist()]
         self._tried = {key: self._tried.get(key, 0.0) for key in keys}
@@ -176,6 +177,7 @@ class Watch:
             struck_radius_km=area.radius_km,
         )
         self._areas.take(news := EventNews(summary=summary, marked_at=Extent(now, 0, *area)))
+        self.news.append(news)
         return Source(news, crowd[:0])
 
     def _join(

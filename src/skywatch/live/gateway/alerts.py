@@ -8,6 +8,7 @@ import msgspec
 
 from skywatch.formats.alerts import Numbered
 from skywatch.live.delivery.excerpts import DELAYED_S
+from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.gateway.events import event
 from skywatch.live.gateway.gateway import Gateway
 
@@ -20,7 +21,8 @@ class Source(NamedTuple):
     kind: bytes  # of its events
     last: Callable[[str], int]  # an operator's last `seq`
     after: Callable[[str, int], Coroutine[Any, Any, Sequence[Numbered]]]
-    has_stalled: Callable[[], bool] = lambda: False  # for a cause that spares alerts
+    job: Job | None = None  # the dispatcher's side job that makes them
+    has_stalled: Callable[[], bool] = lambda: False  # for some other cause that spares alerts
 
 
 class AlertStream:
@@ -56,7 +58,8 @@ class AlertStream:
         if deliveries or self._seq >= self._source.last(self._operator):
             self._served_at = now
         waiting = now - self._served_at > FETCH_S or behind_s > DELAYED_S
-        stalled = waiting or gateway.alerts_delayed() or self._source.has_stalled()
+        stalled = waiting or gateway.alerts_delayed(self._operator) or self._source.has_stalled()
+        stalled = stalled or gateway.alerts_stalled(self._source.job)
         start, self._start = self._start, b""
         comment = STALLED if stalled else OK
         return [comment, start, b"\n", *map(self._event, deliveries)]

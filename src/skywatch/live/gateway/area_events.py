@@ -13,6 +13,7 @@ from msgspec.structs import asdict, replace
 from skywatch.formats.alerts import AreaEvent
 from skywatch.formats.warnings import AHEAD_S
 from skywatch.live.delivery.crowds import BURST_S
+from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.delivery.stories import Story, summarise
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.airspace import CHARTS
@@ -39,7 +40,7 @@ class _Unfiltered(msgspec.Struct):
 async def area_events(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     operator, window = await gateway.mark_reader(request), read_query(request, Window)
-    head = dated(gateway) | {"seq": gateway.alerts.events.last(operator)}
+    head = dated(gateway, operator) | {"seq": gateway.alerts.events.last(operator)}
     found = _current(gateway, operator)
     if request.query:
         async with gateway.patience(), request.app[SEARCHES].turn(operator):
@@ -60,7 +61,7 @@ async def area_event(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     operator = await gateway.mark_reader(request)
     event, stories, more = await _find(request, operator, request.match_info["area_event"])
-    head: dict[str, Any] = dated(gateway) | {"next": more}
+    head: dict[str, Any] = dated(gateway, operator) | {"next": more}
     incidents = [summary(gateway, operator, story) for story in stories]
     if request.match_info["geojson"]:
         return geojson.response(head, [_marked(gateway, operator, event), *incidents])
@@ -88,7 +89,7 @@ async def report(request: web.Request) -> web.Response:
         account = await request.app[INDEX].ask(lambda history: history.account(event.area_event))
         spells = await request.app[INDEX].ask(lambda history: history.spells_of(event.area_event))
         chart = await maps.call(request.app[CHARTS].current)
-        made = dated(gateway) | await maps.call(
+        made = dated(gateway, operator) | await maps.call(
             make_report, event, spells, account, operator, chart
         )
     if request.path.endswith(".csv"):
@@ -117,7 +118,7 @@ async def warnings(request: web.Request) -> web.Response:
         and not event.news.calm
         and struck.get(each.warning.aircraft, 0.0) < each.warning.issued - BURST_S
     ]
-    head = dated(gateway) | {"seq": gateway.alerts.warnings.last(operator)}
+    head = dated(gateway, operator, Job.WARNINGS) | {"seq": gateway.alerts.warnings.last(operator)}
     return json_response(head | {"warnings": standing})
 
 

@@ -11,6 +11,7 @@ from aiohttp import web
 
 from skywatch.core.coverage.grades import FLOORS_FT, RESOLUTIONS_KM, Coverage, Grade
 from skywatch.formats.coverage import SUBJECT, decode_coverage
+from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.gateway.airspace import CHARTS
 from skywatch.live.gateway.gateway import GATEWAY, json_response, read_query
 from skywatch.live.gateway.incidents import GEOJSON, dated
@@ -72,7 +73,10 @@ def state_of(grade: Grade, limit_km: float) -> str:
 async def coverage(request: web.Request) -> web.Response:
     gateway, maps = request.app[GATEWAY], request.app[MAPS]
     operator = await gateway.operator(request)
-    head: dict[str, Any] = dated(gateway, operator.id) | {"known": True, "floors_ft": FLOORS_FT}
+    head: dict[str, Any] = dated(gateway, operator.id, job=None) | {
+        "known": True,
+        "floors_ft": FLOORS_FT,
+    }
     if found := await standing_map(request.app):
         head["time"] = found.time
     else:
@@ -85,7 +89,7 @@ async def coverage(request: web.Request) -> web.Response:
 async def gaps(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
     operator, window = await gateway.mark_reader(request), read_query(request, Window)
-    head, known = dated(gateway, operator), gateway.alerts.state.gaps
+    head, known = dated(gateway, operator, Job.GAPS), gateway.alerts.state.gaps
     head["delayed"] |= request.app[NEWEST].came < head["time"] - STANDS_S
     head["seq"] = gateway.alerts.gaps.last(operator)
     found = [*known.of(operator).values(), *known.lately_ended(operator, head["time"])]

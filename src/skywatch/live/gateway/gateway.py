@@ -16,7 +16,7 @@ from skywatch.cluster.lease import Lease
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Operator, Token, TokenRole, token_digest
 from skywatch.live.delivery.cursors import Cursors
-from skywatch.live.delivery.heartbeat import Heartbeats
+from skywatch.live.delivery.heartbeat import Heartbeats, Job
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.gateway.addresses import Addresses
 from skywatch.live.gateway.feed import Feed
@@ -31,6 +31,7 @@ BODY_S = 10.0
 STREAM_HEADER = "Skywatch-Stream"
 
 _ALERTS_STALL_S = 3.0
+_JOBS_STALL_S = 5.0  # their work is done once a second, and saved within another
 _CUT_OFF_S = 1.0
 _LOOK_S = 0.2
 
@@ -62,8 +63,10 @@ class Gateway:
             origin = earlier.cluster_id
         return f"{origin}/{quote(operator)}"
 
-    def alerts_stalled(self) -> bool:
-        return self.node.now() - self.heartbeats.through() > _ALERTS_STALL_S
+    def alerts_stalled(self, job: Job | None = None) -> bool:
+        """Or else the work of that side job."""
+        behind_s = self.node.now() - self.heartbeats.through(job)
+        return behind_s > (_JOBS_STALL_S if job else _ALERTS_STALL_S)
 
     def alerts_delayed(self, operator: str | None = None) -> bool:
         """An alert is made with its verdict, so it may be held up whenever that may."""

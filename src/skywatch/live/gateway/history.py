@@ -21,7 +21,7 @@ from skywatch.live.gateway.searches import Search, SpellSearch, Window, callsign
 from skywatch.migrations.spells import spells_in
 from skywatch.storage.log import Entry
 
-FILE: Final = "history-7.sqlite"
+FILE: Final = "history-8.sqlite"
 """The number changes with the tables, since a new file is simply filled from the log."""
 ANY_FILE: Final = "history-*.sqlite*"
 
@@ -65,6 +65,7 @@ CREATE TABLE IF NOT EXISTS gaps# (
 ) WITHOUT ROWID;
 """
 _ENDLESS = 34  # the size of a span that goes on: longer than all Unix time
+_MOST_MERGERS = 16  # of one spell, that are followed
 _SIZES = f"(VALUES {', '.join(f'({size})' for size in range(_ENDLESS + 1))})"
 
 _Kind: TypeAlias = Literal["incident", "spell", "event", "gap"]
@@ -105,7 +106,7 @@ class AlertTables(CheckedTables):
                     self._add_notice(notice, step.time)
                 for told in step.gaps:
                     self._add_gap(told)
-            self._end_lapsed_spells(step.time)
+            self._end_lapsed_spells(step.watched_until)
             while self._changed_hours:
                 self._replace("digests#", "hour", self._changed_hours.pop(), None)
             if (hour := int(step.time // HOUR_S)) > self._hour:
@@ -164,7 +165,7 @@ class AlertTables(CheckedTables):
         events = [event, *self.merged_into(event)]
         members = f"SELECT name FROM labels# WHERE label IN ({marks_for(events)})"
         rows = self._search(f"SELECT * FROM spells# WHERE name IN ({members})", events)
-        return [_spell(row[1]) for row in rows]
+        return [each for each in (_spell(row[1]) for row in rows) if not each.merged_into]
 
     def spells_since(self, time: float) -> list[Spell]:
         """Every operator's, and those of nobody's airspace, that began from that time on."""
@@ -182,7 +183,7 @@ class AlertTables(CheckedTables):
             " ORDER BY joined DESC, aircraft",
             (event, operator, since),
         )
-        return [(time, spell) for *_, time, name in rows if (spell := self._spell(name))]
+        return [(time, spell) for *_, time, name in rows if (spell := self._heir(name))]
 
     def was_sent_event(self, operator: str, name: str) -> bool:
         """Whether the operator was sent a notice of it, or one of its aircraft."""
@@ -296,6 +297,13 @@ class AlertTables(CheckedTables):
         row = self._find("spells# WHERE name = ?", name)
         return _spell(row[1]) if row else None
 
+    def _heir(self, name: str) -> Spell | None:
+        """The spell itself, unless it has become part of another."""
+        spell = self._spell(name)
+        for _ in range(_MOST_MERGERS):
+            spell = self._spell(spell.merged_into) if spell and spell.merged_into else spell
+        return None if not spell or spell.merged_into else spell
+
     def _digest(self, hour: int) -> bytes:
         query = "SELECT spells#.* FROM begun# CROSS JOIN spells# USING (name) WHERE hour = ?"
         return digest_of([_spell(row[1]) for row in self._search(query, [hour])])
@@ -340,15 +348,24 @@ class AlertTables(CheckedTables):
             self._delete("open_spells#", "name", name)
         else:
             self._replace("open_spells#", "name", name, spell.last_seen)
-        self._changed_hours.add(hour := int(spell.since // HOUR_S))
-        if not known:
+        hour, before = (int(each.since // HOUR_S) for each in (spell, known or spell))
+        self._changed_hours |= {hour, before}
+        operators = frozenset[str]() if spell.merged_into else spell.operators
+        if known and (spell.merged_into or hour != before):
+            self._delete("begun#", "hour, name", before, name)
+        for operator in known.operators - operators if known else ():
+            self._delete("spans#", "name, operator", name, operator)
+        if spell.merged_into:
+            return
+        if known := known if known and not known.merged_into else None:
+            is_same_span = (known.since, known.until) == (spell.since, spell.until)
+        if not known or hour != before:
             self._insert("begun#", hour, name)
-        operators = spell.operators
         added = operators - known.operators if known else operators
-        is_same_span = known and known.until == spell.until
-        self._add_span(
-            "spell", name, added if is_same_span else operators, spell.since, spell.until
-        )
+        spanned = added if known and is_same_span else operators
+        self._add_span("spell", name, spanned, spell.since, spell.until)
+        if spell.incident and spell.area_event:  # it may have closed before its event was known
+            self._insert("labels#", spell.area_event, spell.incident)
         is_same_event = known and known.area_event == spell.area_event
         if not (known and is_same_event and known.callsign == spell.callsign):
             self._label(name, spell.aircraft, spell.callsign, spell.area_event)

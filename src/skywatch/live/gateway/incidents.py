@@ -9,6 +9,7 @@ from aiohttp import web
 
 from skywatch.formats.alerts import Alert
 from skywatch.history.archive.sources import Unavailable
+from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.delivery.stories import Story
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.evidence import read_evidence
@@ -33,7 +34,7 @@ async def incidents(request: web.Request) -> web.Response:
     operator, search = await gateway.mark_reader(request), read_query(request, Search)
 
     async def make() -> web.Response:
-        head, stories = dated(gateway, operator), list[Story]()
+        head, stories = dated(gateway, operator, job=None), list[Story]()
         if request.query:
             index = request.app[INDEX]
             stories, head["next"] = await index.ask(lambda h: h.incidents(operator, search))
@@ -81,8 +82,12 @@ async def reading_the_past(gateway: Gateway) -> AsyncIterator[None]:
         raise web.HTTPServiceUnavailable(text=str(error)) from error
 
 
-def dated(gateway: Gateway, operator: str | None = None) -> dict[str, Any]:
-    return {"time": gateway.node.now(), "delayed": gateway.alerts_delayed(operator)}
+def dated(
+    gateway: Gateway, operator: str | None = None, job: Job | None = Job.EVENTS
+) -> dict[str, Any]:
+    """`job` is the dispatcher's side job that the answer depends on."""
+    is_delayed = gateway.alerts_delayed(operator) or gateway.alerts_stalled(job)
+    return {"time": gateway.node.now(), "delayed": is_delayed}
 
 
 def summary(gateway: Gateway, operator: str, story: Story) -> dict[str, Any]:

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from skywatch.cluster.logs import INTERFERENCE, INTERFERENCE_DAYS
 from skywatch.formats.reports import BAND_FLOORS_FL, COLUMNS, Passes, time_of_passes, total
+from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.delivery.passes import DAY_S, HOUR_S, first_entry_from, with_entries
 from skywatch.live.gateway.gateway import GATEWAY, bad_query, read_query
 from skywatch.live.gateway.incidents import GEOJSON, dated
@@ -109,7 +110,7 @@ async def interference(request: web.Request) -> web.Response:
     hours, bands = _hours(span, gateway.node.now()), _bands(span)
     async with gateway.patience():
         (_, cells, counts), hours = await request.app[HOURS].total(hours)
-    head = dated(gateway, operator.id) | {"since": hours.start, "until": hours.stop}
+    head = dated(gateway, operator.id, Job.MAP) | {"since": hours.start, "until": hours.stop}
     table = cells, counts.reshape(-1, COLUMNS // 2, 2)[:, bands].sum(axis=1)
     return await request.app[MAPS].response(request, operator, head, table, describe)
 

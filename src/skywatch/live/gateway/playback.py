@@ -48,7 +48,8 @@ async def playback(request: web.Request) -> web.Response:
     gateway, kind = request.app[GATEWAY], request.path.rpartition("/")[2]
     node, operator = gateway.node, (await gateway.operator(request)).id
     period = _period(read_query(request, _Span), LONGEST_S[kind], node.now())
-    head = dated(gateway, operator) | {"complete": gateway.feed.judged_through() >= period.until}
+    head = dated(gateway, operator, job=None)
+    head["complete"] = gateway.feed.judged_through() >= period.until
     history, turn = History(node.config, node.store, node.registry), request.app[QUEUE].turn
     async with gateway.patience(QUEUED_S), turn(operator), reading_the_past(gateway):
         extent, regions = await _extent(request), await _regions(request, operator)

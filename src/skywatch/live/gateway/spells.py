@@ -17,7 +17,9 @@ routes = web.RouteTableDef()
 async def spells(request: web.Request) -> web.Response:
     gateway, index = request.app[GATEWAY], request.app[INDEX]
     operator, search = (await gateway.operator(request)).id, read_query(request, SpellSearch)
-    head = dated(gateway)
+    head, watched = dated(gateway, operator), gateway.alerts.watched
+    spans = watched.missed if watched else ()
+    head["missed"] = [each for each in spans if each[0] < search.until and each[1] > search.since]
     async with gateway.patience(), request.app[SEARCHES].turn(operator):
         found, more = await index.ask(lambda history: history.spells(operator, search))
     return json_response(head | {"spells": [spell.told() for spell in found], "next": more})
@@ -35,7 +37,7 @@ async def joined(request: web.Request) -> web.Response:
         request.match_info["area_event"],
     )
     operator, since = (await gateway.operator(request)).id, read_query(request, _Since).since
-    head = dated(gateway)
+    head = dated(gateway, operator)
     async with gateway.patience():
         if not await index.ask(lambda history: history.was_sent_event(operator, name)):
             raise web.HTTPNotFound(text="this operator was sent no such area event")

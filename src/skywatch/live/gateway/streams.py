@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.gateway.alerts import AlertStream, Source
 from skywatch.live.gateway.coverage import NEWEST
 from skywatch.live.gateway.events import Place
@@ -56,19 +57,21 @@ async def alerts(request: web.Request) -> web.StreamResponse:
 @routes.get("/v1/notices", allow_head=False)
 async def notices(request: web.Request) -> web.StreamResponse:
     saved = request.app[GATEWAY].alerts.events
-    return await _notices(request, Source(b"area_event", saved.last, saved.after))
+    return await _notices(request, Source(b"area_event", saved.last, saved.after, Job.EVENTS))
 
 
 @routes.get("/v1/coverage/notices", allow_head=False)
 async def gaps(request: web.Request) -> web.StreamResponse:
     saved, newest_map = request.app[GATEWAY].alerts.gaps, request.app[NEWEST]
-    return await _notices(request, Source(b"gap", saved.last, saved.after, newest_map.is_overdue))
+    return await _notices(
+        request, Source(b"gap", saved.last, saved.after, Job.GAPS, newest_map.is_overdue)
+    )
 
 
 @routes.get("/v1/warnings/notices", allow_head=False)
 async def warnings(request: web.Request) -> web.StreamResponse:
     saved = request.app[GATEWAY].alerts.warnings
-    return await _notices(request, Source(b"warning", saved.last, saved.after))
+    return await _notices(request, Source(b"warning", saved.last, saved.after, Job.WARNINGS))
 
 
 async def _notices(request: web.Request, source: Source) -> web.StreamResponse:

@@ -1,0 +1,45 @@
+# Alerts have a loop of their own
+
+## The problem
+
+The dispatcher did ten jobs in one set of task groups, from one position in the shards' logs. So [a pulsing jammer stopped every alert](bugs/pulsing-jam-stops-alerts.md), and [an error in any job](bugs/side-job-stops-alerts.md) either ended the tenure or lost its input. Bounding the work cured the first case, but the next unbounded step would have done the same.
+
+## The design
+
+- **The alerts' loop** (`tenure.py`, `alerting.py`) reads outcomes, makes alerts and saves steps.
+- **The watcher** (`watching.py`) follows spells and events, fits sources, forecasts, and counts flights for the map. It is a child process (`watcher.py`) with a copy of the state, and no link but a pipe. The dispatcher reads the shards a second time for it (`watcher_link.py`), from its own position.
+- Its findings are saved in the alert log, each step with that position (`Step.watched`). The position stays 12 s behind, which is as long as any evidence can go unsaved. A new watcher reads on from there, and looks at events only once it has passed its predecessor.
+- An error in reading spells ends the watcher, and the next reads the same ticks. An error in a look, a fit or the counts is tried again in the next turn. A turn of 20 s counts as a hang, and each successor has twice as long.
+- Gaps, the addressing of warnings, the map's ledgers and webhooks stay in the dispatcher's process, as tasks that are started again after an error (`side_jobs.py`).
+- The heartbeat says how far each job has got, and a gateway says `delayed` in the answers that depend on it. `status` gets an alarm, and still passes: a watcher that fails for good must not block the upgrade that mends it.
+- `score` runs the same two classes in turn (`offline/dispatching.py`).
+
+## Options
+
+| option | why not |
+| --- | --- |
+| A thread | It cannot be killed, and one long call into C, or a collection of its garbage, stops the loop of alerts too. |
+| A role with a log of its own | It needs a place in layouts, backups, restores and upgrades. An alert would name an event that another log has not yet saved. |
+| Save the watcher's whole memory | It is large, and every change to a class would be a change of format. Since evidence may come twice, the spells and a position are enough. |
+| Pass the alerts' excerpts on, and read apart only when behind | It saves a second reading, but needs a queue and a hand-over between two paths. |
+| Let no alert wait | Every victim of a known spoofer would open with no event, sound an alarm that the event's mark should have covered, and get a second alert. So an opening waits up to 0.2 s, counted from the start of the watcher's current turn. A stuck watcher therefore costs one wait. |
+| Hold the shards' logs until the watcher has read them | A side job could then fill the disks, and stop verdicts. They keep an hour anyway. What is trimmed unread is saved as `missed`, and that also moves a watcher past a tick that always fails. |
+| Start the watcher with the tenure | Loading takes over a second, just when a failover has none to spare. Each dispatcher keeps one ready. |
+
+## What it costs
+
+- Each dispatcher, also a standby, has one more process, with 85 MB of its own.
+- The shards send the dispatcher's excerpts twice.
+- While the watcher is behind, an incident can close before its event is known. Its alerts then name no event, though its spell and the event's page do.
+
+## Wrong guesses
+
+- Alerts first waited only for a watcher that had lately been up to date. A new tenure's first alerts then named no event, and the rule was no simpler than going by the current turn.
+- Saved spells were first thinned by how far the watcher had judged. After several short tenures its position was older than that, so ticks were read again whose spells had been dropped. All 12 seeds of the test of failovers showed it. They are now thinned by the position.
+
+## What is left
+
+- Webhooks and pages share the alerts' event loop. An error or a wait in them delays no alert, but a long computation would. They should not move to the watcher, whose hang would then stop pages. They need a process of their own.
+- Gaps are worked out on a thread. One that hangs is told as `delayed`, but is not ended.
+- Runs from a backlog that still wait for a second witness (`belated.py`) are not saved, so a new watcher has only those of the last 12 s.
+- A killed dispatcher's watcher stays a zombie until the supervisor ends.
