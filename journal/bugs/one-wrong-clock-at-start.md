@@ -44,7 +44,11 @@ It starts by itself once the clocks are set, or 10 s after the slow machine is s
 One wrong clock causes a wait only if it is slow by over half an hour, and the whole cluster was stopped for longer than that. A minute, as in the table, would make a clock that is two minutes slow hold up the start after any power cut.
 A new cluster never waits: it has no logs to rule out a clock at 1970.
 
-**The limit.** Clocks that all leap read like a long stop, and logs that are ahead of every clock read like clocks that are all slow. Time then keeps the logs in order, and the second case raises an alarm.
+**Asking the kernel.** A review pointed out that two clocks against one is visible, and that `After=time-sync.target` waits for nothing on a stock system. Each machine now says whether its kernel calls its clock synchronised.
+If any is, the others count as agreeing with those, at a start and afterwards. Until a minute after a boot, time starts only from such a clock, which costs a cluster with no NTP up to that minute.
+We did not order the unit after `systemd-time-wait-sync`, which waits for ever if no time server answers.
+
+**The limit.** All of this is about clocks of which none is synchronised, or that follow a wrong server. Clocks that all leap read like a long stop, and logs that are ahead of every clock read like clocks that are all slow. Time then keeps the logs in order, and the second case raises an alarm.
 Two clocks that are fast by under half an hour are still believed. Time that is ahead comes back by 86 s a day, and the [retention doubts such a leap](fast-clock-thins-archive.md).
 
-**Tests.** The last four of tests/cluster/test_clock.py.
+**Tests.** The second half of tests/cluster/test_clock.py.

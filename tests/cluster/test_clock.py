@@ -21,6 +21,8 @@ from skywatch.testbed.storage.waiting import background, until
 @pytest.fixture(autouse=True)
 def quick_readings(monkeypatch):
     monkeypatch.setattr(timekeeper, "EVERY_S", 0.01)
+    monkeypatch.setattr(timekeeper, "BOOTING_S", 0)
+    monkeypatch.setattr(timekeeper, "is_synchronised", lambda: False)
 
 
 def moved_by(clock, errors_s, elapsed_s):
@@ -48,16 +50,15 @@ class Others:
     """Machines whose wall and cluster clocks lead ours by these amounts."""
 
     def __init__(self, **leads):
-        self.leads, self.asked, self.bounds = leads, 0, {}
+        self.leads, self.asked, self.bounds, self.synchronised = leads, 0, {}, ""
 
     async def ask_machine(self, machine, _path, _kind):
         self.asked += 1
         if machine.name not in self.leads:
             return None
         wall, cluster = self.leads[machine.name]
-        return Clocks(
-            time.time() + wall, cluster and time.time() + cluster, self.bounds.get(machine.name)
-        )
+        facts = self.bounds.get(machine.name), machine.name in self.synchronised
+        return Clocks(time.time() + wall, cluster and time.time() + cluster, *facts)
 
 
 def keeper_among(folder, others):
@@ -267,3 +268,24 @@ async def test_the_bound_is_ahead_of_cluster_time_and_gone_after_an_orderly_stop
         await until(lambda: TimeBound(tmp_path).inherited)
         assert TimeBound(tmp_path).inherited > time.time() + 86_400
     assert TimeBound(tmp_path).inherited is None
+
+
+@pytest.mark.parametrize("wrong_s", [1500, 86_400, -300])
+async def test_one_synchronised_clock_is_believed_against_two_that_are_not(tmp_path, wrong_s):
+    others = Others(b=(0, None), c=(-wrong_s, None))
+    others.synchronised = "c"
+    async with keeping(keeper_among(tmp_path, others), time.time() - 1e6) as keeper:
+        assert lead_s(keeper) == pytest.approx(-wrong_s, abs=5)
+
+
+async def test_just_after_a_boot_time_starts_only_once_a_clock_is_synchronised(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(timekeeper, "BOOTING_S", float("inf"))
+    keeper = keeper_among(tmp_path, others := Others(b=(0, None), c=(0, None)))
+    async with background(keeper.keep(lambda _folder: asyncio.sleep(0, 0.0))):
+        await until(lambda: others.asked > 10)
+        assert not keeper.read().cluster
+        others.leads["b"], others.synchronised = (-600, None), "b"
+        await until(lambda: keeper.read().cluster)
+        assert lead_s(keeper) == pytest.approx(-600, abs=5)

@@ -5,6 +5,7 @@ through a small mapped file, so all of a machine's nodes agree, also across thei
 """
 
 import asyncio
+import ctypes
 import math
 import mmap
 import statistics
@@ -15,10 +16,18 @@ from typing import Final
 
 SLEW_S_PER_S: Final = 0.001
 SKEW_ALARM_S: Final = 0.5
+_TIMEX_BYTES: Final = 256  # room for the kernel's `struct timex`
+_TIME_ERROR: Final = 5
 
 
 def uptime() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def is_synchronised() -> bool:
+    """Whether NTP or the like keeps the wall clock. Setting it by hand clears the kernel's flag."""
+    only_reading = ctypes.create_string_buffer(_TIMEX_BYTES)
+    return 0 <= int(ctypes.CDLL(None).adjtimex(only_reading)) < _TIME_ERROR
 
 
 class Clock:

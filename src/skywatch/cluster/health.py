@@ -72,6 +72,7 @@ class Clocks(msgspec.Struct):
     wall: float
     cluster: float | None  # None until the machine has set it
     bound: float | None = None  # that cluster time had not reached when its last run broke off
+    is_synchronised: bool = False  # by its kernel's word
 
 
 class ClusterStatus(msgspec.Struct, kw_only=True):

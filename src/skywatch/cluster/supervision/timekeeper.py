@@ -15,7 +15,7 @@ from typing import Final
 import structlog
 
 from skywatch.base.children import dying_with_parent
-from skywatch.cluster.clock import Clock, uptime
+from skywatch.cluster.clock import Clock, is_synchronised, uptime
 from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.health import Clocks
 from skywatch.cluster.supervision.peers import Supervisors
@@ -31,6 +31,8 @@ DISPUTE_S: Final = 1800.0
 """Time does not start again so much later than a clock that may be right. It could not go back."""
 SETTLED_S: Final = 10.0
 """A machine that disputed it must be silent this long, so that a lost answer settles nothing."""
+BOOTING_S: Final = 60.0
+"""Until so long after a boot, time starts only from a synchronised clock. NTP may be on its way."""
 _POLL_S: Final = 0.1
 
 _log = structlog.get_logger()
@@ -77,7 +79,7 @@ class Timekeeper:
 
     def read(self) -> Clocks:
         cluster = self._clock.now() if self._clock.is_set else None
-        return Clocks(time.time(), cluster, self._bound.inherited)
+        return Clocks(time.time(), cluster, self._bound.inherited, is_synchronised())
 
     async def keep(self, in_logs: Callable[[Path], Awaitable[float]] = time_in_logs) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -90,7 +92,7 @@ class Timekeeper:
             offsets = await self._offsets()
             self._catch_up(offsets)
             own = self._clock.now() - uptime()
-            self._clock.steer([each.wall - own for each in self._counted(offsets)], EVERY_S)
+            self._clock.steer([wall - own for wall in _walls(self._counted(offsets))], EVERY_S)
             await asyncio.sleep(EVERY_S)
 
     async def _set(self, in_logs: Callable[[Path], Awaitable[float]]) -> None:
@@ -104,9 +106,9 @@ class Timekeeper:
                     self._catch_up(offsets)
                     return
                 reached = reached or asyncio.ensure_future(in_logs(self._config().folder))
-                has_company = len(offsets) > 1 or self._config().machine is None
-                if has_company and self._stores:
-                    walls = [uptime() + each.wall for each in offsets]
+                is_due = uptime() > BOOTING_S or any(each.is_synchronised for each in offsets)
+                if self._config().machine is None or (len(offsets) > 1 and is_due and self._stores):
+                    walls = [uptime() + wall for wall in _walls(offsets)]
                     if reached.done():
                         self._start_unless_disputed(walls, reached.result())
                     else:
@@ -169,7 +171,7 @@ class Timekeeper:
         config = self._config()
         storing = (each for each in config.other_machines if each.name in config.layout.servers)
         answers = await asyncio.gather(*map(self._offset, storing))
-        own = Clocks(time.time() - uptime(), None, self._bound.inherited)
+        own = Clocks(time.time() - uptime(), None, self._bound.inherited, is_synchronised())
         return [own, *filter(None, answers)]
 
     async def _offset(self, machine: Machine) -> Clocks | None:
@@ -183,11 +185,20 @@ class Timekeeper:
             if (trip_s := uptime() - asked) < best_trip_s:
                 middle, best_trip_s = asked + trip_s / 2, trip_s
                 cluster = clocks.cluster and clocks.cluster - middle
-                best = Clocks(clocks.wall - middle, cluster, clocks.bound)
+                best = Clocks(clocks.wall - middle, cluster, clocks.bound, clocks.is_synchronised)
             if best_trip_s < self._last_trips_s.get(machine.name, 0.0) + GOOD_ROUND_TRIP_S:
                 break
         self._last_trips_s[machine.name] = best_trip_s if best else 0.0
         return best
+
+
+def _walls(clocks: list[Clocks]) -> list[float]:
+    """If any is synchronised, those that are not count as agreeing with the ones that are."""
+    kept = [each.wall for each in clocks if each.is_synchronised]
+    return [
+        statistics.median_low(kept) if kept and not each.is_synchronised else each.wall
+        for each in clocks
+    ]
 
 
 def _starting_time(walls: list[float], reached: float) -> float:
