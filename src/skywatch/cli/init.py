@@ -1,4 +1,5 @@
 from pathlib import Path
+from typing import Final
 
 import click
 from msgspec.structs import replace
@@ -7,12 +8,15 @@ from skywatch.cli._cluster import MachineType, model_option
 from skywatch.cli._inputs import receivers_in
 from skywatch.cli._paths import EXISTING_FILE, FOLDER
 from skywatch.cluster import edits
-from skywatch.cluster.config import Machine
+from skywatch.cluster.config import Layout, Machine
 from skywatch.cluster.planning import folders, plan
 from skywatch.cluster.planning.datacenters import not_survived
 from skywatch.cluster.registry import Registry, Settings
 from skywatch.core.model.model import Model
+from skywatch.history.archive.placement import COPIES
 from skywatch.live.delivery.operators import read_operators
+
+_GB_A_RECEIVER_DAY: Final = 165 / 4000  # of one copy, at peak; see docs/archive.md
 
 
 @click.command()
@@ -58,5 +62,16 @@ def command(
     click.echo(folders.keep_the_key(out), err=True)
     for warning in not_survived(layout):
         click.echo(f"Warning: {warning}.", err=True)
-    if not retention_days:
-        click.echo("Until you set `skywatch retention --days N`, the disks only fill.", err=True)
+    click.echo(_how_disks_fill(layout, len(receivers), retention_days), err=True)
+
+
+def _how_disks_fill(layout: Layout, receivers: int, retention_days: int | None) -> str:
+    share = min(COPIES / len(layout.archivers), 1)
+    daily_gb = max(receivers, 1) * _GB_A_RECEIVER_DAY * share
+    growth = f"Each machine's archive will grow by about {daily_gb:,.1f} GB a day"
+    if retention_days:
+        return f"{growth}, to {daily_gb * retention_days:,.0f} GB in {retention_days} days."
+    return (
+        f"{growth}, so each 1,000 GB lasts {1000 / daily_gb:,.0f} days. "
+        "Until you set `skywatch retention --days N`, the disks only fill."
+    )
