@@ -293,3 +293,14 @@ def test_a_proof_that_another_user_has_written_is_none(folder, monkeypatch):
     folder.crash()
     monkeypatch.setattr(os, "geteuid", lambda: 12345)
     assert folder.withheld() is None
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_a_proof_that_a_logout_deletes_is_made_again_only_while_its_server_runs(folder, is_running):
+    if not is_running:
+        folder.crash()
+    folder.witness._file.unlink()
+    folder.witness.look()
+    if is_running:
+        folder.crash()
+    assert folder.withheld() == (set() if is_running else None)

@@ -38,6 +38,7 @@ class Witness:
         self._file = _MEMORY / f"{_PREFIX}{os.getuid()}-{name}"
         self._wish = self._file.with_suffix(".restart")
         self._disk = disk
+        self._last: Proof | None = None
 
     def look(self) -> Proof | None:
         """Carries the proof forward, and returns it. None if there is none any more."""
@@ -106,11 +107,14 @@ class Witness:
     def _change(self, change: Callable[[Proof | None], Proof | None]) -> Proof | None:
         """Whatever cannot be read or written leaves no proof."""
         with suppress(OSError), self._opened() as file:
-            before, proof = file.read(), None
+            # logind deletes a user's files here at a logout. No other start can have come since.
+            is_running = self._last and _is_alive(self._last.process)
+            before = file.read()
+            proof = self._last if is_running and not before else None
             with suppress(msgspec.DecodeError):
                 proof = msgspec.json.decode(before, type=Proof)
             try:
-                proof = change(proof)
+                proof = self._last = change(proof)
                 after = msgspec.json.encode(proof)
                 if os.pwrite(file.fileno(), after.ljust(len(before)), 0) >= len(after):
                     return proof
