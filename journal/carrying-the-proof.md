@@ -45,6 +45,7 @@ The peers' memory is their list of recent connections (`CONNZ`). A gate names th
 **What is assumed.** Nobody cuts a Raft log back in place, at the boundary of an entry, by no more than the last half second, and before the next look.
 That is like editing the files of a running server, which no gate ever saw. With `serve` killed too, the window for it is 2 s. On ZFS or btrfs, a rollback under a mounted folder within those same bounds would pass too.
 A virtual machine that is resumed from a snapshot with its memory passes no gate, as before. `--trust-disk` signs only at the servers that answer.
+A holder whose host refuses a connection [has ended](bugs/stopped-in-turn-waits.md).
 
 ## Options
 
@@ -76,7 +77,7 @@ The keeper also does those jobs before the registry has opened, since that takes
 | A volume that was mounted again within 2 s passed as watched. | loss, in the new code | A known change of mount ends a proof. |
 | A survey waited 3 s for a silent server, while another came back on an old disk. Two old disks of five then joined together. | loss, in 1 of 10,000 runs | After such a wait, those that answered are asked again. |
 | Two running servers each held back a group in which they were the furthest, since freeing was all or nothing. | waits for good, in 6 of 600 runs on six machines | One that is awaited frees what it can. |
-| An empty replica was in, and kept out the only one that could have elected a leader with the furthest. | waits for good, in 1 to 3 of 100 | After 15 s its keeper restarts it with no proof, so that it goes last. |
+| An empty replica was in, and kept out the only one that could have elected a leader with the furthest. | waits for good, in 1 to 3 of 100 | After 15 s its keeper restarts it with no proof, so that it goes last. That [now holds for any replica](membership-by-voters.md). |
 | Two empty disks, of which one had begun to fill. | waits for good | They join only to vote, as amid a move. |
 
 The last three were in the released rule too, by our reading; they were not run on it.

@@ -8,6 +8,7 @@ import pytest
 
 # As the command line does: OpenBLAS's idle threads spin, and starve the other tests.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+os.environ.setdefault("SKYWATCH_TRIAL", "1")  # so that `serve` runs on any file system
 
 DURATIONS = Path(__file__).with_name("durations.json")
 """Seconds for each slow group. `python -m tests.run --store-durations` writes it."""

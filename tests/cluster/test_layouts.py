@@ -15,7 +15,7 @@ from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision import host
 from skywatch.cluster.supervision.disk import DiskWatch
-from skywatch.cluster.supervision.layouts import ask_for_layout
+from skywatch.cluster.supervision.hearsay import ask_for_layout
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.survey import Survey
 from tests.live.ingest.rig import until
@@ -38,8 +38,7 @@ def test_a_full_disk_holds_up_no_new_layout_and_gets_it_once_there_is_room(tmp_p
         config = Config(folder=tmp_path, layout=old, machine="m0", password="p")
         supervisor = Supervisor(config, restart=True)
         peers = SimpleNamespace(ask_machine=ask_machine)
-        disk = SimpleNamespace(sample=lambda _: None)
-        survey = SimpleNamespace(supervisor=supervisor, peers=peers, disk=disk)
+        survey = Survey(supervisor, peers, None, SimpleNamespace(sample=lambda _: None))
         await ask_for_layout(survey)
         assert supervisor.config.layout == new and now() < 30
         watching = asyncio.create_task(host._watch(survey))

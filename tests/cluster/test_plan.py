@@ -17,6 +17,7 @@ from skywatch.cluster.planning.changes import (
 )
 from skywatch.cluster.planning.folders import local_machines, spread_folders
 from skywatch.cluster.planning.plan import plan, plan_successor
+from tests.cluster.settling import settled
 
 
 def without_machine(layout, name):
@@ -163,7 +164,7 @@ def test_a_removed_machines_name_gets_another_storage_server_and_a_replaced_one_
     four = [Machine(f"m{n}", f"10.0.0.{n}", 7400) for n in range(1, 5)]
     layouts = [plan(four, 10)]
     for _ in range(2):
-        layouts.append(with_machine(without_machine(layouts[-1], "m4"), four[-1]))
+        layouts.append(settled(with_machine(without_machine(layouts[-1], "m4"), four[-1])))
     first, second, third = map(server_name, layouts)
     assert first == "m4" and len({first, second, third}) == 3
     assert server_name(with_replacement(layouts[-1], Machine("m4", "10.0.0.9", 7400))) == third

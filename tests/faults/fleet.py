@@ -39,6 +39,9 @@ class Fleet:
         self.run("machines", "add", self._address(machine), "--out", self._folder / machine)
         self._serve(machine)
 
+    def supervisor(self, machine):
+        return self._running[machine]
+
     def forget(self, machine):
         """It runs on, but is asked nothing more."""
         return self._running.pop(machine)

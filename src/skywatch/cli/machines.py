@@ -154,6 +154,8 @@ def safe(name: str, config: Config, wait: bool) -> None:
         _say(f"Waiting: {cause}")
         time.sleep(_LOOK_S)
     click.echo(f"{name} may be restarted now.")
+    others = "two other machines fail" if (status.may_fail or 0) > 1 else "another machine fails"
+    click.echo(f"If it reboots and {others} meanwhile, verdicts wait for a repair.", err=True)
 
 
 def _want(config: Config, change: Callable[[Layout], Layout]) -> Layout:

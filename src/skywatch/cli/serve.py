@@ -13,8 +13,10 @@ from skywatch.cluster.ownership import claim_data, holds_files
 from skywatch.cluster.planning.certificates import backdate
 from skywatch.cluster.planning.folders import first_registry
 from skywatch.cluster.supervision.credentials import finish_exchange
+from skywatch.cluster.supervision.file_systems import require_safe_file_system
 from skywatch.cluster.supervision.host import claim, run_host
 from skywatch.cluster.supervision.lodgers import lodgers_running
+from skywatch.storage.log.server.program import find_server, version_of
 
 
 @click.command()
@@ -26,12 +28,19 @@ from skywatch.cluster.supervision.lodgers import lodgers_running
     default=None,
     help="Feeders come through a load balancer that sends PROXY headers.",
 )
+@click.option(
+    "--trial",
+    is_flag=True,
+    envvar="SKYWATCH_TRIAL",
+    help="Begin the data even on a file system that can lose it in a power cut.",
+)
 @restart_option
 def command(
     config: Config,
     listen: str | None,
     data: Path | None,
     proxy_protocol: bool | None,
+    trial: bool,
     restart: bool,
 ) -> None:
     """Run one machine of a cluster, from the folder that `init` wrote for it.
@@ -51,6 +60,9 @@ def command(
         old_data, new_data = (each.folder / each.data for each in (config, chosen))
         if holds_files(old_data) and not holds_files(new_data):
             raise InputError(f"this machine's data is in {old_data}: move it to {new_data} first")
+        is_on_loopback = config.own_machine.host.startswith("127.")  # so it is a trial too
+        if not (trial or is_on_loopback or config.own_machine.lodges_with):
+            require_safe_file_system(new_data, version_of(Path(find_server(config.folder))))
         claim_data(chosen)
         if chosen != config:
             chosen.save()

@@ -2,7 +2,7 @@ import click
 
 from skywatch.base.errors import InputError
 from skywatch.cli._cluster import config_option
-from skywatch.cluster.config import Config, Layout, NodeSpec, Role
+from skywatch.cluster.config import LODGERS, Config, Layout, NodeSpec, Role, load_config
 from skywatch.cluster.supervision.control import ask
 
 _TIMEOUT_S = 30.0
@@ -25,6 +25,8 @@ def command(name: str, config: Config, trust_disk: bool) -> None:
             click.echo(f"{name} starts with the rest of {machine}, which was lost")
             return
     node = config.layout.node(name)
+    if config.machine and config.layout.machine(node.machine).lodges_with == config.machine:
+        config = load_config(config.folder / LODGERS / node.machine)
     if node not in config.local_nodes:
         raise InputError(f"{name} runs on {node.machine}: start it there")
     if trust_disk and node.role is not Role.STORAGE:

@@ -44,7 +44,9 @@ def access_of(config: Config) -> Access:
     )
     computing = {name: place for name, place in layout.places.items() if name not in ports}
     secrets = config.password, config.tls, config.listen, layout.admitted_keys
-    return Access(servers, *secrets, layout.replicas, computing)
+    route_keys = tuple(sorted(key for name in ports for key in layout.keys.get(name, ())))
+    access = Access(servers, *secrets, layout.replicas, computing, layout.removed, route_keys)
+    return access._replace(has_begun=config.has_begun)
 
 
 def administrator() -> str:

@@ -121,6 +121,21 @@ class Layout(msgspec.Struct, frozen=True):
         return tuple(sorted(key for name in names for key in self.keys.get(name, ())))
 
     @property
+    def mark(self) -> str:
+        """Machines whose marks differ have something to tell each other."""
+        return f"{self.version} {sum(self.removed.values())}"
+
+    def follows(self, other: "Layout") -> bool:
+        """Whether it has come of that one. An old copy that ran alone can have a higher version."""
+        known = {*(machine.name for machine in self.known_machines), *self.removed}
+        return (
+            self.cluster_id == other.cluster_id
+            and all(machine.name in known for machine in other.known_machines)
+            and all(self.removed.get(name, 0) >= life for name, life in other.removed.items())
+            and (self.removed != other.removed or self.version > other.version)
+        )
+
+    @property
     def is_rotating(self) -> bool:
         """An earlier release names no run, but leaves a machine two keys."""
         listed = (self.keys.get(machine.name, ()) for machine in self.known_machines)
@@ -304,6 +319,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     data: Path = Path("data")  # relative to the folder, unless absolute
     proxy_protocol: bool = False  # feeders' connections begin with a PROXY header
     labels_its_data: bool = False  # and always has, unlike a folder of the first release
+    has_begun: bool = False  # the registry has had an entry, so empty disks are no new cluster
 
     @property
     def local_nodes(self) -> list[NodeSpec]:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from skywatch.cluster.config import Layout, NodeSpec, Role
 from skywatch.cluster.health import STARTING, NodeStatus
-from skywatch.storage.log.jetstream.health import Quorum
+from skywatch.storage.log.jetstream.groups import Quorum
 
 
 class Margin(NamedTuple):

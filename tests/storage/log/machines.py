@@ -16,18 +16,13 @@ from msgspec.structs import replace
 from skywatch.storage.log import Access, Server
 from skywatch.storage.log.server import gate, guest_book
 from skywatch.storage.log.server import reports as reporting
-from skywatch.storage.log.server.admission import (
-    CANDIDACY,
-    Admission,
-    Report,
-    has_its_logs,
-    is_in_the_way,
-)
+from skywatch.storage.log.server.admission import CANDIDACY, Admission, Report
 from skywatch.storage.log.server.disk import META
-from skywatch.storage.log.server.files import Position, Tail
+from skywatch.storage.log.server.files import Position, Tail, peer_id
+from skywatch.storage.log.server.membership import counted
 from skywatch.storage.log.server.proof import LOOK_S, Look
 from skywatch.storage.log.server.reports import ASK_S, survey
-from skywatch.storage.log.server.withholding import LOOKS_IN_THE_WAY
+from skywatch.storage.log.server.standstill import Standstill
 from skywatch.storage.log.server.witness import Witness
 from tests.storage.log.fake import now
 from tests.storage.log.virtual import Process
@@ -91,7 +86,12 @@ class _Disk:
         return {g: Tail(end, changed_ns=times[g]) for g, end in self.positions().items()}
 
     def voters(self, groups):
-        return {group: frozenset(self.machine.cluster.members[group]) for group in groups}
+        return {
+            group: frozenset(map(peer_id, self.machine.cluster.members[group])) for group in groups
+        }
+
+    def additions(self, _groups, _peer):
+        return {}
 
     def lanes(self):
         return {group: group for group in self.machine.volume.logs}
@@ -172,7 +172,7 @@ class Machine:
         if self.withheld is None:
             return self.gate and self.gate.report
         ends = self.disk.positions()
-        facts = self.name, self.disk.voters(ends), frozenset(ends)
+        facts = peer_id(self.name), self.disk.voters(ends), frozenset(ends)
         return None if self.is_full else Report(self.start_id, ends, self.withheld, True, *facts)
 
     async def _watch(self):
@@ -196,19 +196,16 @@ class Machine:
 
     async def _keep(self):
         """Lets it into the groups that it started without, until it must be restarted."""
-        admission, looks_in_the_way = Admission(self.name, self.access.replicas), 0
-        is_done = False
+        admission, standstill = Admission(self.name, self.access.replicas), Standstill(self.name)
         while not self.is_full:
-            if not is_done and (reports := await survey(self.access))[self.name]:
-                looks_in_the_way = looks_in_the_way + 1 if is_in_the_way(self.name, reports) else 0
-                if looks_in_the_way > LOOKS_IN_THE_WAY:
+            is_due = self.withheld or self.cluster.lacks_a_leader()
+            if is_due and (reports := await survey(self.access))[self.name]:
+                if standstill.has_lasted(reports := counted(reports, self.access)):
                     self.witness.keep(None)
                     return
                 if self.withheld:
                     lanes = await self.cluster.all_lanes(self.access, reports)
                     self.withheld = admission.rule(reports, lanes).keeps(self.withheld)
-                else:
-                    is_done = has_its_logs(self.name, reports)
             await asyncio.sleep(STEP_S)
         await asyncio.sleep(2)
 
@@ -235,7 +232,7 @@ class Cluster:
         quiet = SimpleNamespace(info=lambda *_, **__: None, warning=str)
         for module, stand_ins in {
             reporting: {"_report_of": self._report_of},
-            gate: {"all_lanes": self.all_lanes, "peer_id": str}
+            gate: {"all_lanes": self.all_lanes}
             | {"Witness": _Witness, "is_trusted": lambda *_: False, "_log": quiet},
             guest_book: {"_visit": self._visit, "_latest_at": self._latest_at}
             | {"Witness": _Witness, "write_private": write},
@@ -266,8 +263,10 @@ class Cluster:
     async def _latest_at(self, access, server, own):
         await asyncio.sleep(0.05)
         other = self.machines[server.machine]
-        if not self.machines[access.listen].reaches(other) or not other.gate:
+        if not self.machines[access.listen].reaches(other):
             raise ConnectionError
+        if not other.gate:
+            raise ConnectionRefusedError
         other.book += [str(own)] * (other.withheld is not None)
         return guest_book.latest_among(other.book[::-1], own)
 
@@ -277,6 +276,9 @@ class Cluster:
             for group in self.members:
                 if group != META or self.random.random() < 0.2:
                     self._write(group)
+
+    def lacks_a_leader(self):
+        return len(self._leaders) < len(self.members)
 
     def forgive_what_no_disk_has(self):
         for group, promised in self.acknowledged.items():
@@ -299,6 +301,7 @@ class Cluster:
             leader, term = winner, self._term + 1
             self._term, self._leaders[group] = term, (leader, leader.start_id, term)
         elif not is_led:
+            self._leaders.pop(group, None)
             return
         log, promised = (*leader.volume.logs[group], term), self.acknowledged[group]
         if log[: len(promised)] != promised:

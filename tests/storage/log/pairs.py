@@ -40,6 +40,13 @@ async def reboot_in_order(machine):
 
 
 @asynccontextmanager
+async def stop_in_order(machine):
+    await machine.stop()
+    yield
+    machine.start()
+
+
+@asynccontextmanager
 async def power_loss(machine):
     machine.reboot()
     yield
@@ -179,6 +186,7 @@ def outcomes(shape, seeds):
 async def chaos(cluster):
     """Any faults overlap. Only as many disks forget at once as the replicas allow for."""
     draw, busy, forgetful = cluster.random, set(), {}
+    kinds = FAULTS | {"stop in order": stop_in_order}
 
     def has_caught_up(name):
         logs, owed = cluster.machines[name].volume.logs, forgetful[name]
@@ -186,8 +194,9 @@ async def chaos(cluster):
         return all(logs.get(group, ())[: len(owed[group])] == owed[group] for group in mine)
 
     async def strike(machine, fault):
-        async with FAULTS[fault](machine):
-            if fault in ("reboot in order", "crash", "pause") and draw.random() < 0.7:
+        async with kinds[fault](machine):
+            is_still = fault in ("reboot in order", "stop in order", "crash", "pause")
+            if is_still and draw.random() < 0.7:
                 machine.earlier = machine.volume.snapshot()
             await asyncio.sleep(draw.choice([0.1, 2, 8, 20]) * draw.random())
         busy.remove(machine.name)
@@ -195,7 +204,7 @@ async def chaos(cluster):
     async with asyncio.TaskGroup() as faults:
         for _ in range(40):
             await asyncio.sleep(draw.expovariate(len(cluster.machines) / 6))
-            name, fault = draw.choice([*cluster.machines]), draw.choice([*FAULTS])
+            name, fault = draw.choice([*cluster.machines]), draw.choice([*kinds])
             forgetful = {each: forgetful[each] for each in forgetful if not has_caught_up(each)}
             is_too_many = len({*forgetful, name}) > cluster.access.replicas // 2
             if name not in busy and not (fault in FORGETTING and is_too_many):

@@ -2,11 +2,14 @@
 
 import copy
 import random
+from contextlib import nullcontext
 
 import pytest
 
 from skywatch.storage.log.server.admission import CANDIDACY, Admission, Report
 from skywatch.storage.log.server.files import Position
+from skywatch.storage.log.server.membership import never_added
+from tests.storage.log.growing import addition_of
 
 MACHINES = "abcde"
 SEEDS = range(3000)
@@ -98,10 +101,10 @@ class Lane:
 
 
 def crash_and_restart(
-    seed, is_rough, names_voters=True, also_late=None, is_eager=True, sizes=(3, 4)
+    seed, is_rough, names_voters=True, also_late=None, is_eager=True, sizes=(3, 4), lane=None
 ):
     """Whether all got in. A rough run has an old disk, and any number of interrupted writes."""
-    lane, old = Lane(seed, is_eager, sizes), None
+    lane, old = lane or Lane(seed, is_eager, sizes), None
     machines = lane.machines
     for left in reversed(range(lane.random.randint(1, 8 * (sizes[-1] - sizes[0])))):
         if is_rough and (old is None or lane.random.random() < 0.3):
@@ -119,7 +122,10 @@ def crash_and_restart(
         reports |= {m: lane.report(m, joined.get(m), names_voters) for m in present}
         if machine in joined:
             lane.drop_if_moved(machine)
-        if withheld := joined.get(machine, frozenset("x")):
+        added = machine not in joined and addition_of(machine, lane.logs.get(machine, ()))
+        if added and names_voters and never_added(machine, {"x": added}, reports):
+            del lane.logs[machine]
+        elif withheld := joined.get(machine, frozenset("x")):
             kept = gates[machine].rule(reports, ["x"]).keeps(withheld)
             joined |= {} if "x" in kept else {machine: kept}
         heard = [m for m in sorted(joined) if lane.random.random() < 0.8]
@@ -157,21 +163,50 @@ def test_every_server_gets_in_however_often_a_move_was_interrupted():
     assert all(crash_and_restart(seed, is_rough=True) for seed in SEEDS)
 
 
-@pytest.mark.parametrize(("term", "may_stand"), [(5, True), (6, False)])
-def test_an_addition_that_the_furthest_member_lacks_is_not_waited_for(term, may_stand):
-    """B still names the members of the move before. A later term's leader might have dropped A."""
-    logs = {"a": (5, 9, "abc"), "b": (3, 4, "abce"), "c": (5, 8, "abc"), "d": (term, 10, "abcd")}
-    reports = {
+def reports_of(logs):
+    return {
         machine: Report("", {"x": Position(*end)}, id=machine, voters={"x": frozenset(members)})
         for machine, (*end, members) in logs.items()
     }
-    ruling = Admission("a").rule(reports | {"e": Report("", {}, id="e")})
-    assert ruling.withheld == (set() if may_stand else {CANDIDACY + "x"})
 
 
-@pytest.mark.xfail(reason="interrupted-moves-lock-gate", strict=True)
-def test_every_server_gets_in_though_the_furthest_replica_may_not_stand():
-    assert all(crash_and_restart(seed, is_rough=True, is_eager=False) for seed in SEEDS)
+@pytest.mark.parametrize("term", [5, 6])
+def test_an_addition_that_no_other_member_has_is_dropped(term):
+    """B still names the members of the move before."""
+    logs = {"a": (5, 9, "abc"), "b": (3, 4, "abce"), "c": (5, 8, "abc"), "d": (term, 10, "abcd")}
+    addition, reports = {"x": Position(term, 10)}, reports_of(logs)
+    assert never_added("d", addition, reports) == {"x"}
+    assert not never_added("d", addition, reports | {"b": None})
+    assert Admission("a").rule(reports | {"d": Report("", {}, id="d")}).withheld == set()
+
+
+def test_every_server_gets_in_unless_an_addition_may_have_been_committed():
+    for seed in SEEDS:
+        lane = Lane(seed, False, (3, 4))
+        if not crash_and_restart(seed, is_rough=True, lane=lane):
+            added = max(lane.logs, key=lane.end)
+            assert not lane.may_stand(added), seed
+            assert sum(added in lane.members(machine) for machine in lane.logs) == 2, seed
+
+
+def test_such_an_addition_must_be_waited_for():
+    """D may not stand, as it lacks word that it was added. Yet it may have a write's last copy.
+
+    A leader that has stored the removal of B commits with one other. Its own disk is the old one.
+    """
+    three, four = frozenset("abc"), frozenset("abcd")
+    before, addition, write = [(1, three)] * 2, (1, four), (1, four)
+    worlds = []
+    for old in ("a", "b"):
+        lane = Lane(0, False, (3, 4))
+        lane.logs = {"a": before, "b": [*before, addition], "c": before}
+        lane.logs["d"] = [*before, addition, write]
+        lane.acknowledged = lane.logs["d"] if old == "a" else before
+        worlds.append({machine: lane.report(machine, None, True) for machine in four})
+        assert not never_added("d", {"x": Position(1, 3)}, worlds[-1])
+        with pytest.raises(AssertionError, match="voted away") if old == "a" else nullcontext():
+            assert lane.elect(three)
+    assert worlds[0] == worlds[1]
 
 
 def test_counting_replicas_alone_would_lose_writes():

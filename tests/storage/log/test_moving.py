@@ -101,6 +101,20 @@ def test_the_registry_is_the_first_to_grow_and_the_last_to_shrink():
 
 
 @pytest.mark.cluster
+async def test_a_lane_that_has_yet_to_grow_is_read_by_a_majority_of_its_own(tmp_path):
+    with Servers(tmp_path, "abcde") as servers:
+        await servers.healthy()
+        async with asyncio.timeout(120), Store.connect(servers.access) as store:
+            await (ledger := await store.ledger("x")).append(b"saved")
+            await servers.healthy()
+            (group,) = (await lane_groups(store.links)).values()
+            store.links.learn(servers.access._replace(replicas=5))
+            servers.kill(group.current[0])
+            assert await ledger.last_of_majority(1) == 1
+            assert not await NatsLane(store.links, "x_ledger").are_most([group.leader])
+
+
+@pytest.mark.cluster
 async def test_lanes_grow_to_five_outlive_two_servers_and_shrink_to_three(tmp_path, monkeypatch):
     async def whole_elsewhere(lane, machine):
         return [each for each in await scrub.whole_elsewhere(lane, machine) if each not in mute]

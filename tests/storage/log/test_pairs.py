@@ -155,7 +155,7 @@ AMBUSHES = {
     ),
     "a start need not tell the holders": (
         it_returns_to_a_holder_that_missed_the_start_between,
-        (guest_book, " or (holders and holders.isdisjoint(latest))", ""),
+        (guest_book, " or (holders and holders.isdisjoint({*latest, *ended}))", ""),
     ),
     "a later start is no veto": (
         the_first_host_returns_after_a_move,
@@ -203,7 +203,9 @@ async def two_of_five_forget_and_a_third_falls_silent(cluster):
 
 
 def test_two_servers_of_five_with_no_proof_do_not_vouch_for_each_other(monkeypatch):
-    simulate(two_of_five_forget_and_a_third_falls_silent, 0, (5, 5))
+    for seed in range(10):
+        simulate(two_of_five_forget_and_a_third_falls_silent, seed, (5, 5))
     plant(monkeypatch, admission, " + also_old <= spare", " <= spare")
     with pytest.raises(Lost):
-        simulate(two_of_five_forget_and_a_third_falls_silent, 0, (5, 5))
+        for seed in range(10):
+            simulate(two_of_five_forget_and_a_third_falls_silent, seed, (5, 5))

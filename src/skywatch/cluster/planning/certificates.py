@@ -92,6 +92,12 @@ def key_id_in(certificate: bytes) -> str:
     return key_id(x509.load_pem_x509_certificate(certificate).public_key())
 
 
+def name_in(certificate: bytes) -> str:
+    """Of the machine that it was made for. PEM."""
+    subject = x509.load_pem_x509_certificate(certificate).subject
+    return str(subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value)
+
+
 def key_id_at(path: Path) -> str:
     return key_id(_read_key(path).public_key())
 

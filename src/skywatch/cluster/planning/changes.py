@@ -94,7 +94,10 @@ def with_full_groups(layout: Layout, receivers: int, dead: Collection[str] = ())
 
 
 def with_machine(layout: Layout, machine: Machine, dead: Collection[str] = ()) -> Layout:
-    """Add a machine that ingests, serves, archives and may store. A reshard gives it scorers."""
+    """Add a machine that ingests, serves and archives. A reshard gives it scorers.
+
+    It gets a server only once it runs, from `with_servers`, so that no majority counts it sooner.
+    """
     if machine in layout.known_machines:
         raise InputError(
             f"{machine.name} has been added already: `machines replace --lose-backlog` writes its "
@@ -106,7 +109,7 @@ def with_machine(layout: Layout, machine: Machine, dead: Collection[str] = ()) -
     for role in (Role.KEEPER, Role.INGEST, Role.GATEWAY):
         placer.add_next(role, machine.name)
     placer.add_archivers()
-    if machine.name in wanted_servers(replace(grown, nodes=placer.nodes), dead):
+    if layout.edition < FEW_SERVERS_EDITION:
         placer.add_server(machine.name)
     return _spread(replace(grown, nodes=placer.nodes), dead)
 

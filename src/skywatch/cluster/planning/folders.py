@@ -120,6 +120,7 @@ def machine_folder(folder: Path, layout: Layout, machine: Machine, password: str
     """For a machine whose credentials are there already."""
     config = Config(
         labels_its_data=True,
+        has_begun=layout.version > 1,
         folder=folder,
         layout=layout,
         password=password,
@@ -143,6 +144,12 @@ def first_registry(config: Config, registry: Registry) -> Change:
     if registry.version or not path.exists():
         return Change()
     return unpack(FORMAT, path.read_bytes(), Change)
+
+
+def forget_first_registry(folder: Path) -> None:
+    """Committed again, it would undo every revocation, and reuse the numbers of alerts."""
+    with contextlib.suppress(OSError):  # a disk that has failed stops no start
+        (folder / _SEED_FILE).unlink()
 
 
 def copy_model(model: Path, folder: Path) -> None:

@@ -75,18 +75,11 @@ def finish_exchange(tls: Tls) -> None:
         sync(tls.cert.parent)
 
 
-async def follow_keys(survey: Survey) -> None:
-    """Keep storage's keys those of the layout. A machine that they shut out asks if it is gone."""
-    supervisor = survey.supervisor
+async def follow_keys(supervisor: Supervisor) -> None:
+    """Keep storage's keys those of the layout."""
     while supervisor.config.tls:
         await asyncio.sleep(_LOOK_S)
         _tell_storage(supervisor)
-        if survey.registry and survey.store and not survey.store.bus.connected:
-            config = supervisor.config
-            asking = (survey.peers.ask_machine(m, "/layout", Layout) for m in config.other_machines)
-            for layout in filter(None, await asyncio.gather(*asking)):
-                if all(each.name != config.machine for each in layout.known_machines):
-                    supervisor.adopt(layout)  # which ends this process, if the layout is newer
 
 
 async def list_keys(survey: Survey, registry: StoredRegistry, layout: Layout) -> None:

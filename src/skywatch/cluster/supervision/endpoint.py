@@ -16,10 +16,11 @@ from skywatch.base.errors import InputError
 from skywatch.base.http_server import discreet_runner
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Layout
-from skywatch.cluster.planning.certificates import key_id_in
+from skywatch.cluster.planning.certificates import key_id_in, name_in
 from skywatch.cluster.registry import token_digest
 from skywatch.cluster.supervision import credentials
 from skywatch.cluster.supervision.metrics import metrics_page
+from skywatch.cluster.supervision.peers import MARK_HEADER
 from skywatch.cluster.supervision.survey import Survey
 
 DYING_S: Final = 1.0
@@ -60,8 +61,17 @@ class _Handlers:
     async def clocks(self, _request: web.Request) -> web.Response:
         return _json(self._survey.timekeeper.read())
 
-    async def layout(self, _request: web.Request) -> web.Response:
-        return _json(self._survey.supervisor.config.layout)
+    async def layout(self, request: web.Request) -> web.Response:
+        """A caller may bring its own, if it is a member or has been certified since this layout."""
+        own = self._survey.supervisor.config.layout
+        if request.method == "POST" and (certificate := _certificate_of(request)):
+            known = {*(machine.name for machine in own.known_machines), *own.removed}
+            if _is_listed(certificate, own) or name_in(certificate) not in known:
+                self._survey.hear(msgspec.json.decode(await request.read(), type=Layout))
+        return _json(own)
+
+    async def add_mark(self, _request: web.Request, response: web.StreamResponse) -> None:
+        response.headers[MARK_HEADER] = self._survey.supervisor.config.layout.mark
 
     async def machine(self, _request: web.Request) -> web.Response:
         return _json(await self._survey.machine())
@@ -118,11 +128,19 @@ class _Handlers:
 
 def _is_member(request: web.Request, layout: Layout) -> bool:
     """A machine that is no longer one may still ask for the layout, to learn that."""
+    certificate = _certificate_of(request)
+    return bool(certificate and (request.path == "/layout" or _is_listed(certificate, layout)))
+
+
+def _is_listed(certificate: bytes, layout: Layout) -> bool:
+    return not layout.keys or key_id_in(certificate) in layout.admitted_keys
+
+
+def _certificate_of(request: web.Request) -> bytes | None:
+    """The caller's, which the authority has signed. PEM."""
     connection = request.get_extra_info("ssl_object")
-    if not (certificate := connection and connection.getpeercert(binary_form=True)):
-        return False
-    key = key_id_in(ssl.DER_cert_to_PEM_cert(certificate).encode())
-    return not layout.keys or key in layout.admitted_keys or request.path == "/layout"
+    certificate = connection and connection.getpeercert(binary_form=True)
+    return ssl.DER_cert_to_PEM_cert(certificate).encode() if certificate else None
 
 
 def _json(value: object) -> web.Response:
@@ -138,6 +156,8 @@ async def endpoint(survey: Survey) -> AsyncIterator[None]:
     app.router.add_post("/start/{name}", handlers.start)
     if config.tls:
         app.router.add_post("/credentials", handlers.credentials)
+        app.router.add_post("/layout", handlers.layout)
+    app.on_response_prepare.append(handlers.add_mark)
     runner = discreet_runner(app, keepalive_timeout=30)
     await runner.setup()
     try:

@@ -21,19 +21,18 @@ _UNFIT: Final = (
 )
 
 
-def check_file_system(data: Path, server_version: str) -> str | None:
-    """Returns what the folder's file system puts at risk, if anything.
+def require_safe_file_system(data: Path, server_version: str) -> None:
+    """Unless the folder has data, which would be no safer for a machine that does not start."""
+    if not holds_files(data) and (risk := risk_to(data, server_version)):
+        raise InputError(f"{risk}. If this is only a trial, add --trial")
 
-    Raises InputError for one that is never safe, unless the folder has data, which would be no
-    safer for a machine that does not start.
-    """
+
+def risk_to(data: Path, server_version: str) -> str | None:
+    """Returns what the folder's file system puts at risk, if anything."""
     kind = _kind_at(data.resolve())
     advice = "Keep the data on ext4 or XFS"
     if kind in _UNFIT:
-        risk = f"{data} is on {kind}, where storage can lose what it has confirmed. {advice}"
-        if not holds_files(data):
-            raise InputError(risk)
-        return risk
+        return f"{data} is on {kind}, where storage can lose what it has confirmed. {advice}"
     if kind in _IN_MEMORY:
         return f"{data} is in memory ({kind}), so a power cut empties it. {advice}"
     if kind in SAFE or is_recent(server_version, SYNCS_FOLDERS):

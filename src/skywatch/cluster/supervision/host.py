@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import Final
+from typing import Final, cast
 
 import structlog
 
@@ -23,8 +23,14 @@ from skywatch.cluster.supervision.compiling import compile_roles
 from skywatch.cluster.supervision.credentials import follow_keys
 from skywatch.cluster.supervision.disk import DiskWatch
 from skywatch.cluster.supervision.endpoint import endpoint
-from skywatch.cluster.supervision.file_systems import check_file_system
-from skywatch.cluster.supervision.layouts import ask_for_layout, follow_layouts
+from skywatch.cluster.supervision.file_systems import risk_to
+from skywatch.cluster.supervision.hearsay import (
+    SecondCluster,
+    ask_for_layout,
+    exchange_layouts,
+    set_data_aside,
+)
+from skywatch.cluster.supervision.layouts import follow_layouts
 from skywatch.cluster.supervision.peers import Supervisors
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.survey import Survey, alarms_of
@@ -66,7 +72,7 @@ def _insist(condition: Callable[[], bool], complaint: str) -> None:
 def run_host(config: Config, proposal: Proposal, *, restart: bool) -> None:
     """Run until SIGINT, SIGTERM or SIGHUP. `proposal` is committed to the registry at start."""
     server = find_server(config.folder)  # says whose build it is, and which it passed over
-    risk = check_file_system(config.folder / config.data, version_of(Path(server)))
+    risk = risk_to(config.folder / config.data, version_of(Path(server)))
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     ports = [port for node in config.local_nodes for port in node.ports.values()]
@@ -85,21 +91,35 @@ def require_free(config: Config, ports: list[int]) -> None:
 
 async def _host(config: Config, proposal: Proposal, restart: bool, risk: str | None) -> None:
     _log.info("starting", folder=str(config.folder))
-    supervisor, data = Supervisor(config, restart=restart), config.folder / config.data
+    while True:
+        try:
+            await _supervise(supervisor := Supervisor(config, restart=restart), proposal, risk)
+        except* SecondCluster as found:
+            supervisor.note_beginning()
+            set_data_aside(supervisor.config)
+            supervisor.adopt(cast(SecondCluster, found.exceptions[0]).layout)
+            config = supervisor.config
+
+
+async def _supervise(supervisor: Supervisor, proposal: Proposal, risk: str | None) -> None:
+    data = supervisor.config.folder / supervisor.config.data
     data.mkdir(mode=0o700, parents=True, exist_ok=True)
-    async with Supervisors.open(config) as peers:
+    async with Supervisors.open(supervisor.config) as peers:
         timekeeper = Timekeeper(lambda: supervisor.config, peers)
         survey = Survey(supervisor, peers, timekeeper, DiskWatch(data), risk)
-        await ask_for_layout(survey)
         try:
             async with endpoint(survey), asyncio.TaskGroup() as tasks:
+                compiling = tasks.create_task(compile_roles(supervisor.config.folder))
+                await ask_for_layout(survey)
+                config = supervisor.config
                 supervisor.start_role(Role.STORAGE)
                 tasks.create_task(_watch(survey))
                 if config.machine:  # those of `up` share a disk, so none could stand in
                     tasks.create_task(survey.disk.keep_trying(_storage_folder(config)))
                 tasks.create_task(timekeeper.keep())
-                tasks.create_task(follow_keys(survey))
-                await compile_roles(config.folder)
+                tasks.create_task(follow_keys(supervisor))
+                tasks.create_task(exchange_layouts(survey))
+                await compiling
                 for role in Role:  # they load their code while storage elects its leaders
                     supervisor.start_role(role)
                 tasks.create_task(_announce(survey, RightOfWay.on_machine(config.folder)))

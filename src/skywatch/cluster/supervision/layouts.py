@@ -10,11 +10,13 @@ import structlog
 from skywatch.cluster.access import StoredRegistry, access_of
 from skywatch.cluster.backups.restore import load_if_waiting
 from skywatch.cluster.clock import uptime
-from skywatch.cluster.config import Layout, Machine, Role
+from skywatch.cluster.config import Machine, Role
 from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.ownership import confirm_data
 from skywatch.cluster.registry import Change, Proposal
 from skywatch.cluster.supervision.controller import Controller
+from skywatch.cluster.supervision.hearsay import adopt_heard
+from skywatch.cluster.supervision.supervisor import storing
 from skywatch.cluster.supervision.survey import Survey
 from skywatch.storage.log import Store
 
@@ -25,29 +27,63 @@ _POLL_S: Final = 0.25
 _log = structlog.get_logger()
 
 
-async def ask_for_layout(survey: Survey) -> None:
-    """Before any node starts: a machine that was removed while it was down must not rejoin."""
-    others = survey.supervisor.config.other_machines
-    asking = (survey.peers.ask_machine(machine, "/layout", Layout) for machine in others)
-    for layout in await asyncio.gather(*asking):
-        survey.supervisor.adopt(layout)
-    survey.supervisor.layout_version = survey.supervisor.config.layout.version
-
-
 async def follow_layouts(survey: Survey, proposal: Proposal) -> NoReturn:
     """Commit `proposal`, and then connect afresh for each new layout."""
     supervisor, controller = survey.supervisor, Controller(survey)
     while True:
         config = supervisor.config
-        async with Store.connect(access_of(config), config.machine) as survey.store:
-            await load_if_waiting(config, survey.store)
-            registry = await StoredRegistry.open(survey.store)
-            await registry.refresh()
-            confirm_data(config, registry)
-            await registry.edit(proposal)
-            proposal = lambda _registry: Change()  # noqa: E731
-            await _run_layout(survey, registry, partial(controller.run, survey.store, registry))
+        async with Store.connect(access_of(config), config.machine) as store:
+            survey.store = store
+            if registry := await _unless_servers_change(survey, _open(survey, store, proposal)):
+                proposal = lambda _registry: Change()  # noqa: E731
+                await _run_layout(survey, registry, partial(controller.run, store, registry))
+            else:
+                await _take_what_was_heard(survey)
         survey.store = None
+
+
+async def _open(survey: Survey, store: Store, proposal: Proposal) -> StoredRegistry:
+    config = survey.supervisor.config
+    await load_if_waiting(config, store)
+    registry = await StoredRegistry.open(store)
+    await registry.refresh()
+    confirm_data(config, registry)
+    await registry.edit(proposal)
+    await registry.read_through(1)  # which another machine may have to write
+    survey.supervisor.note_beginning()
+    return registry
+
+
+async def _unless_servers_change(
+    survey: Survey, opening: Coroutine[None, None, StoredRegistry]
+) -> StoredRegistry | None:
+    """None if another machine first tells of other servers."""
+    known = storing(survey.supervisor.config.layout)
+    task = asyncio.create_task(opening)
+    try:
+        while not (await asyncio.wait([task], timeout=_POLL_S))[0]:
+            if survey.heard and storing(survey.heard) != known:
+                return None
+        return task.result()
+    finally:
+        task.cancel()
+
+
+async def _take_what_was_heard(survey: Survey) -> None:
+    """The registry may be out of reach until this machine's storage and keeper know its servers."""
+    adopt_heard(survey)
+    await _reach_its_servers(survey)
+    for role in Role:
+        survey.supervisor.start_role(role)
+    for name in survey.supervisor.outdated():
+        await survey.supervisor.start_afresh(name)
+
+
+async def _reach_its_servers(survey: Survey) -> None:
+    supervisor = survey.supervisor
+    lost = supervisor.config.layout.lost.get(supervisor.config.machine or "")
+    await supervisor.shed(is_fit=not (survey.disk.has_failed or (lost and lost.ailment)))
+    await supervisor.redirect_storage()
 
 
 async def _run_layout(
@@ -57,9 +93,7 @@ async def _run_layout(
     supervisor, changed = survey.supervisor, asyncio.Event()
     if supervisor.adopt(registry.layout):
         return
-    lost = supervisor.config.layout.lost.get(supervisor.config.machine or "")
-    await supervisor.shed(is_fit=not (survey.disk.has_failed or (lost and lost.ailment)))
-    await supervisor.redirect_storage()
+    await _reach_its_servers(survey)
     registry.on_change(lambda _change: changed.set())
     async with asyncio.TaskGroup() as tasks:
         following = tasks.create_task(registry.follow())

@@ -17,12 +17,16 @@ from skywatch.cluster.health import Clocks
 NODE_TIMEOUT_S: Final = 1.0
 MACHINE_TIMEOUT_S: Final = 2.0
 
+MARK_HEADER: Final = "Skywatch-Layout"
+"""Every answer has the `mark` of its machine's layout, even one that refuses the caller."""
+
 _T = TypeVar("_T")
 
 
 class Supervisors:
     def __init__(self, session: aiohttp.ClientSession, tls: Tls | None) -> None:
         self._session, self._tls = session, tls
+        self.layout_marks: dict[Machine, str] = {}  # as lately heard; see `hearsay.py`
         self._context = functools.lru_cache(1)(lambda _certificates: tls and tls.client_context())
 
     @classmethod
@@ -31,11 +35,13 @@ class Supervisors:
         async with aiohttp.ClientSession() as session:
             yield cls(session, config.tls)
 
-    async def ask_machine(self, machine: Machine, path: str, kind: type[_T]) -> _T | None:
+    async def ask_machine(
+        self, machine: Machine, path: str, kind: type[_T], body: object = None
+    ) -> _T | None:
         """None if it is dead, frozen or cut off."""
         try:
             async with asyncio.timeout(MACHINE_TIMEOUT_S):
-                return await self.request(machine, "GET", path, kind)
+                return await self.request(machine, "POST" if body else "GET", path, kind, body)
         except (SkywatchError, TimeoutError):
             return None
 
@@ -48,6 +54,8 @@ class Supervisors:
             async with self._session.request(
                 method, url, data=data if body else None, ssl=tls
             ) as response:
+                if path != "/layout" and (mark := response.headers.get(MARK_HEADER)):
+                    self.layout_marks[machine] = mark
                 if not response.ok:
                     raise SkywatchError(f"{machine.name}: {await response.text()}")
                 return msgspec.json.decode(await response.read(), type=kind)

@@ -9,6 +9,9 @@ from msgspec.structs import replace
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.access import access_of
 from skywatch.cluster.config import CONFIG_FILE, Config, Layout, Machine, Role
+from skywatch.cluster.ownership import holds_files
+from skywatch.cluster.planning.certificates import key_id_in
+from skywatch.cluster.planning.folders import forget_first_registry
 from skywatch.cluster.supervision.control import record_pids
 from skywatch.cluster.supervision.processes import Child, Launches
 from skywatch.cluster.upgrading import write_as
@@ -44,10 +47,10 @@ class Supervisor:
 
     def adopt(self, layout: Layout | None) -> bool:
         """Take the layout, for the nodes that start from now on, if it is a newer one."""
-        if layout is None or layout.version <= self.config.layout.version:
+        now = self.config.layout
+        if layout is None or not (layout.version > now.version or layout.follows(now)):
             return False
-        own = self.config.own_machine
-        if all(replace(each, datacenter=own.datacenter) != own for each in layout.known_machines):
+        if self.is_ousted_by(layout):
             path = self.config.folder / CONFIG_FILE
             path.rename(path.with_suffix(".retired"))  # so that it never starts again
             raise SkywatchError(f"{self.config.machine} has been removed or replaced")
@@ -57,6 +60,27 @@ class Supervisor:
         self._given_up.update(name for name in down if not self._is_local(name))
         self.save()
         return True
+
+    def is_ousted_by(self, layout: Layout) -> bool:
+        """A machine that replaces this one may have its name and its address, but not its key."""
+        own, tls = self.config.own_machine, self.config.tls
+        if all(replace(each, datacenter=own.datacenter) != own for each in layout.known_machines):
+            return True
+        keys = not layout.is_rotating and layout.keys.get(own.name)  # a rerun lets it in again
+        return bool(tls and keys and key_id_in(tls.cert.read_bytes()) not in keys)
+
+    def note_beginning(self) -> None:
+        """Once the registry has an entry. A cluster is begun only once."""
+        if not self.config.has_begun:
+            self.config = replace(self.config, has_begun=True)
+            self.save()
+        forget_first_registry(self.config.folder)
+
+    @property
+    def has_lost_its_replicas(self) -> bool:
+        config = self.config
+        folders = (config.data_dir(n) for n in config.local_nodes if n.role is Role.STORAGE)
+        return config.has_begun and {holds_files(each) for each in folders if each} == {False}
 
     def save(self) -> None:
         """If need be and there is room. Other machines wait for this one, so it cannot wait too."""
@@ -126,7 +150,7 @@ class Supervisor:
         for name, known in [*self._started_on.items()]:
             child, is_storage = self.children[name], known.node(name).role is Role.STORAGE
             is_waiting = is_storage and child.is_running() and child.program() != SERVER_NAME
-            if is_waiting and _storing(known) != _storing(self.config.layout):
+            if is_waiting and storing(known) != storing(self.config.layout):
                 await self.start_afresh(name)
 
     async def start_afresh(self, name: str) -> None:
@@ -182,8 +206,8 @@ class Supervisor:
 
 def _outdated(role: Role, known: Layout, layout: Layout) -> bool:
     """Storage learns of new peers from the peers themselves, and the rest from the registry."""
-    return role is Role.KEEPER and _storing(known) != _storing(layout)
+    return role is Role.KEEPER and storing(known) != storing(layout)
 
 
-def _storing(layout: Layout) -> list[Machine]:
+def storing(layout: Layout) -> list[Machine]:
     return [machine for machine in layout.machines if machine.name in layout.servers]

@@ -10,8 +10,9 @@ import msgspec
 
 from skywatch.base import edition
 from skywatch.cluster import upgrading
+from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.clock import SKEW_ALARM_S, uptime
-from skywatch.cluster.config import Machine, NodeSpec, Role
+from skywatch.cluster.config import Layout, Machine, NodeSpec, Role
 from skywatch.cluster.health import (
     FAILED_DISK,
     FROZEN,
@@ -35,6 +36,10 @@ from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.timekeeper import Timekeeper
 from skywatch.storage.log import Health, Store
 
+NO_DATA: Final = (
+    "its data folder is empty. Unless other machines have the data, mount its disk, or "
+    "`skywatch restore` a backup"
+)
 SUMMARY_S: Final = 10.0
 RESTING_WAITS: Final = 6
 """A machine that was replaced as unfit stays out for so many times the wait for healing."""
@@ -48,9 +53,20 @@ class Survey:
     disk: DiskWatch
     file_system_risk: str | None = None
     store: Store | None = None  # None until connected
-    registry: Registry | None = None  # None until the start-up has brought it up to date
+    registry: StoredRegistry | None = None  # None until the start-up has brought it up to date
     _summary: tuple[float, asyncio.Task[ClusterStatus]] | None = None
     _worked_at: float = -math.inf
+    _heard: Layout | None = None
+
+    @property
+    def heard(self) -> Layout | None:
+        """The newest layout that another machine has shown, while this one has yet to adopt it."""
+        is_news = self._heard and self._heard.follows(self.supervisor.config.layout)
+        return self._heard if is_news else None
+
+    def hear(self, layout: Layout | None) -> None:
+        if layout and layout.follows(self.heard or self.supervisor.config.layout):
+            self._heard = layout
 
     async def cluster(self) -> ClusterStatus:
         config = self.supervisor.config
@@ -158,7 +174,7 @@ class Survey:
         if self.timekeeper.problem:
             return [self.timekeeper.problem]
         if self.registry is None:
-            return [STARTING]
+            return [STARTING, *[NO_DATA] * self.supervisor.has_lost_its_replicas]
         if self.registry.layout and self.registry.layout.version > self.supervisor.layout_version:
             return ["moving to a new layout"]
         if (

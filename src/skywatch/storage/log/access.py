@@ -61,6 +61,9 @@ class Access(NamedTuple):
     keys: tuple[str, ...] = ()  # if any, only certificates with these keys are let in
     replicas: int = REPLICAS  # of a new lane. One that is being moved or resized has another number
     computing: Mapping[str, str] = {}  # the places of the machines that have no server
+    removed: Mapping[str, int] = {}  # by machine: the `life` before which its servers are gone
+    route_keys: tuple[str, ...] = ()  # those of the servers' machines
+    has_begun: bool = False  # so servers that are all empty are no new cluster
 
     def passwords(self) -> list[str]:
         """As they are now, the one to use first. There are two while they are rotated."""
@@ -96,6 +99,12 @@ class Access(NamedTuple):
         present_first = sorted(ring, key=lambda server: server.machine in absent)
         chosen = interleaved(present_first, lambda server: server.place)[: self.replicas]
         return [server.machine for server in chosen]
+
+    @property
+    def former_names(self) -> list[str]:
+        """All that a server which has been removed can have had."""
+        lives = ((machine, life) for machine, end in self.removed.items() for life in range(end))
+        return [Server(machine, "", 0, 0, life).name for machine, life in lives]
 
     @property
     def places(self) -> dict[str, str]:

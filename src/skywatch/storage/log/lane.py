@@ -4,7 +4,7 @@ import asyncio
 import math
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Coroutine, Iterator
+from collections.abc import Collection, Coroutine, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import count
@@ -62,8 +62,12 @@ class Lane(ABC):
 
     @property
     def majority(self) -> int:
-        """How many replicas make one."""
+        """So many replicas are one, even if the lane has grown as far as the layout allows."""
         return majority(REPLICAS)
+
+    async def are_most(self, replicas: Collection[str]) -> bool:
+        """Whether these are a majority of the members that it has now. Only a leader can say."""
+        return False
 
     @property
     def commit_s(self) -> float:
@@ -209,9 +213,15 @@ class Lane(ABC):
                     tails[replica] = tail
             return max(tails.values()) if len(tails) >= self.majority else None
 
+        async def ask_leader() -> Placed | None:
+            heard = {**tails}
+            return max(heard.values()) if await self.are_most(heard) else None
+
         def attempts() -> Iterator[Coroutine[Any, Any, Placed | None]]:
             for pause_s in backoff(0.005, _READ_S):
                 yield from (ask(replica) for replica in self.replicas() if replica not in tails)
+                if len(tails) >= majority(REPLICAS):  # it may not have grown yet, or have shrunk
+                    yield ask_leader()
                 yield asyncio.sleep(pause_s)
 
         furthest = await first_answer(attempts(), self.stagger_s)

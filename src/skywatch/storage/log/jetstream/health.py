@@ -4,26 +4,17 @@ import asyncio
 from itertools import chain
 from typing import Final, NamedTuple
 
-from skywatch.base.spreading import majority
 from skywatch.storage.log.access import Access, is_spread
 from skywatch.storage.log.bus import Bus
+from skywatch.storage.log.jetstream.groups import Group, Quorum
 from skywatch.storage.log.jetstream.keepers import ask_keeper
 from skywatch.storage.log.jetstream.lanes import lane_names
 from skywatch.storage.log.jetstream.link import PROBE_S
 from skywatch.storage.log.jetstream.links import Links
-from skywatch.storage.log.jetstream.placement import Group, group_of
+from skywatch.storage.log.jetstream.placement import group_of
 
 _SETTLE_PROBES: Final = 6  # for a new process to connect
 _NOT_SPREAD: Final = "not yet spread over the data centres"
-
-
-class Quorum(NamedTuple):
-    machines: frozenset[str]  # that can do a job now
-    fewest: int  # that it takes
-
-    @property
-    def slack(self) -> int:
-        return len(self.machines) - self.fewest
 
 
 class Health(NamedTuple):
@@ -60,14 +51,10 @@ async def survey_lanes(links: Links) -> Health:
         problems.append("the storage servers have no leader")
         return Health(False, servers, problems, frozenset([_unknown(links)]))
     led = {name: group for name, group in groups.items() if group}
-    writable = {name.partition("_")[0] for name, group in led.items() if _quorum(group).slack >= 0}
+    writable = {name.partition("_")[0] for name, group in led.items() if group.quorum.slack >= 0}
     is_writable = all(name.partition("_")[0] in writable for name in groups)
-    quorums = frozenset(_quorum(group) if group else _unknown(links) for group in groups.values())
+    quorums = frozenset(group.quorum if group else _unknown(links) for group in groups.values())
     return Health(is_writable, servers, problems + _lane_problems(groups, links.access), quorums)
-
-
-def _quorum(group: Group) -> Quorum:
-    return Quorum(frozenset([group.leader, *group.current]), majority(len(group.members)))
 
 
 def _unknown(links: Links) -> Quorum:

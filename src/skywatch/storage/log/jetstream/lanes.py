@@ -14,6 +14,7 @@ import structlog
 from skywatch.base.spreading import majority
 from skywatch.storage.log.access import machine_tag
 from skywatch.storage.log.hedging import first_answer
+from skywatch.storage.log.jetstream.groups import Group
 from skywatch.storage.log.jetstream.link import Link
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.traffic import LOG_READ, LOG_WRITTEN
@@ -88,6 +89,10 @@ class NatsLane(Lane):
     @property
     def majority(self) -> int:
         return majority(self._links.access.replicas)
+
+    async def are_most(self, replicas: Collection[str]) -> bool:
+        group = Group.of(await call(self._links, f"STREAM.INFO.{self.name}"))
+        return bool(group and len(group.quorum.machines & {*replicas}) >= group.quorum.fewest)
 
     async def create(self) -> None:
         """Return once the stream exists.

@@ -19,10 +19,10 @@ Then all that are behind join only to vote and follow, and stand for election on
 """
 
 from collections.abc import Collection, Mapping
-from itertools import product
 from types import MappingProxyType
 from typing import Final, NamedTuple
 
+from skywatch.base.spreading import majority
 from skywatch.storage.log.server.disk import META, Positions, Voters
 from skywatch.storage.log.server.files import Position
 
@@ -150,17 +150,17 @@ class Admission:
             size = self._replicas if group == META else len(voters)
             is_any_silent = not all(map(reports.get, voters))
             also_old = min(len(voters & outside), (size - FEWEST) // 2) if is_any_silent else 0
-            # A lane with an even number of members may have dropped one since.
-            spare = (len(voters) - (group != META)) // 2
+            # An even number of members may have become one more or one fewer since.
+            spare = majority(len(voters) - 1) - 1
             return len(voters - others) + also_old <= spare
 
         by_each_log = [*filter(None, (_voters(group, machine, reports) for machine in held))]
-        fewest = FEWEST - 1 if by_each_log else self._replicas // 2 + 1
+        fewest = FEWEST - 1 if by_each_log else majority(self._replicas)
         return len(others) >= fewest and all(map(is_covered, by_each_log))
 
     def _turns(self, group: str, held: Positions, reports: Reports) -> _Turns:
         voters = {machine: _voters(group, machine, reports) for machine in held}
-        first = max((m for m in held if not _is_outsider(m, held, voters)), key=held.__getitem__)
+        first = max(held, key=held.__getitem__)
         furthest, latest, waiting = held[first], voters[first], dict[str, set[str]]()
         if furthest.entries <= _OPENING_ENTRIES:
             return _Turns(waiting, set())
@@ -182,9 +182,9 @@ class Admission:
             for candidate in joined & held.keys():
                 votes = {machine for machine in joined if ends[machine] <= ends[candidate]}
                 ballots.append((votes & voters[candidate], len(voters[candidate])))
-            return any(newest in votes and len(votes) > of // 2 for votes, of in ballots)
+            return any(newest in votes and len(votes) >= majority(of) for votes, of in ballots)
 
-        replicas = held.keys() | members
+        replicas, is_mostly_held = held.keys() | members, len(held) >= majority(size)
         behind = {m: reports[m] for m in replicas if ends[m] < target}
         joined = {m: theirs for m, theirs in behind.items() if not theirs or theirs.is_in(group)}
         # Where a replica is missing, any server that has none may be the one that lost it.
@@ -199,7 +199,7 @@ class Admission:
                     other
                     for other, theirs in joined.items()
                     # JetStream counts no empty server's vote, unless all members are in.
-                    if report.positions or not theirs or theirs.positions or len(held) > size // 2
+                    if report.positions or not theirs or theirs.positions or is_mostly_held
                 }
                 if could_elect(machine, {machine, *ahead}):
                     waiting[machine] = ahead
@@ -209,68 +209,20 @@ class Admission:
         voting = {m for m, theirs in behind.items() if theirs and theirs.only_votes_in(group)}
         inside = {m for m, theirs in behind.items() if not theirs or theirs.is_in(group)}
         electable = (
-            2 * len((voters[m] & held.keys()) - waiting.keys()) > len(voters[m])
+            len((voters[m] & held.keys()) - waiting.keys()) >= majority(len(voters[m]))
             for m in held.keys() - behind.keys()
             if m in voters[m]
         )
         is_moving = group != META and len(latest) > FEWEST and len(latest) % 2 == 0
-        may_stick = (is_moving or waiting) and latest and all(map(reports.get, latest))
-        if inside != voting or not (voting or (may_stick and not any(electable))):
+        do_all_answer = all(reports.values()) or all(map(reports.get, latest))
+        may_stick = (is_moving or waiting) and latest and do_all_answer
+        if not (voting or (may_stick and not any(electable))):
             return _Turns(waiting, voting)
+        if inside != voting:  # one of them could stand, until its `standstill` ends that
+            return _Turns(waiting, behind.keys() - (inside - voting) - waiting.keys())
         if absent := {m for m, theirs in reports.items() if not theirs}:  # which might stand
             return _Turns(dict.fromkeys(behind.keys() - voting, absent), voting)
         return _Turns({}, {*behind})
-
-
-def has_its_logs(machine: str, reports: Reports) -> bool:
-    """Returns whether enough servers have answered to show that none of its replicas is empty."""
-    return 2 * sum(map(bool, reports.values())) > len(reports) and not _unfilled(machine, reports)
-
-
-def _unfilled(machine: str, reports: Reports) -> set[str]:
-    """Returns the groups that this server is in and belongs to, but has no log of yet."""
-    own = reports[machine]
-    named = {META} | {
-        group
-        for its in filter(None, reports.values())
-        for group, voters in its.voters.items()
-        if own and own.id in voters and its.positions.get(group, Position()).entries
-    }
-    return {group for group in named if own and own.is_in(group) and group not in own.positions}
-
-
-def is_in_the_way(machine: str, reports: Reports) -> bool:
-    """Returns whether its empty replicas keep out one without which no leader can be elected.
-
-    The other waits for them to catch up, and JetStream counts their votes only once all are in.
-    """
-    answers = [*filter(None, reports.values())]
-    return len(answers) == len(reports) and any(
-        its.id in other.voters.get(group, ()) and not its.is_in(group)
-        for group in _unfilled(machine, reports)
-        for its, other in product(answers, answers)
-    )
-
-
-def _is_outsider(machine: str, held: Positions, voters: Mapping[str, set[str]]) -> bool:
-    """Whether all that was acknowledged is in the logs of the others, which are three or more.
-
-    Most of them would name it if its addition had been committed, and fewer may be old copies.
-    So it is enough that they name only each other. It is also enough that the furthest of them
-    does, and ends in this log's term: that leader could commit nothing later without most of them.
-    """
-    others = voters.keys() - {machine}
-    if len(others) >= FEWEST and all(voters[each] == others for each in others):
-        return True
-    return any(
-        len(voters[each]) >= FEWEST
-        and each in voters[each]
-        and voters[each] <= others
-        and held[each] == max(held[member] for member in voters[each])
-        and held[each].term == held[machine].term
-        and held[each] < held[machine]
-        for each in others
-    )
 
 
 def _may_hide_a_group(reports: Reports, lanes: Collection[str] | None) -> bool:

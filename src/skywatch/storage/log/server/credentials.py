@@ -21,8 +21,11 @@ def with_credentials(config: dict[str, Any], access: Access) -> dict[str, Any]:
     if tls := access.tls:
         files = {"ca_file": str(tls.ca), "cert_file": str(tls.cert), "key_file": str(tls.key)}
         pinned = {"pinned_certs": [*access.keys]} if access.keys else {}
-        config["cluster"]["tls"] = {**files, **pinned, "verify": True, "timeout": 10}
-        config["tls"] = config["cluster"]["tls"] | {"handshake_first": True}
+        mutual = {**files, **pinned, "verify": True, "timeout": 10}
+        config["tls"] = mutual | {"handshake_first": True}
+        # An old copy that runs by itself must not meet the servers that came after it.
+        routes = {"pinned_certs": [*access.route_keys]} if access.route_keys else {}
+        config["cluster"]["tls"] = mutual | routes
         # So that new files of the same names are a change too.
         config["server_metadata"]["certificates"] = sha256(tls.certificates()).hexdigest()[:16]
     return config

@@ -82,6 +82,13 @@ class Disk:
     def voters(self, groups: Iterable[str]) -> Voters:
         return {group: files.voters(self._groups / group) for group in groups}
 
+    def additions(self, groups: Iterable[str], peer: str) -> Positions:
+        found = {group: files.addition_of(self._groups / group, peer) for group in groups}
+        return {group: entry for group, entry in found.items() if entry}
+
+    def noted_servers(self) -> frozenset[str]:
+        return files.noted_voters(self._groups / META)
+
     def lanes(self) -> dict[str, str]:
         """By Raft group, as far as the files say."""
         return {group.name: lane for group in self._groups.glob("*") if (lane := _lane_of(group))}

@@ -153,7 +153,7 @@ def voters(group: Path) -> frozenset[str]:
     size, ids = 0, set[str]()
     if snapshot := max(_snapshots(group), key=_end_of, default=None):
         size, ids = _peers(snapshot.read_bytes()[_SNAPSHOT_PEERS:])
-    for command in _group_commands(group):
+    for _, command in _group_commands(group):
         kind, data = command[:1], command[1:]
         if kind == _SET_PEERS:
             size, ids = _peers(data)
@@ -161,6 +161,19 @@ def voters(group: Path) -> frozenset[str]:
             ids = ids | {data.decode()} if kind == _ADD_PEER else ids - {data.decode()}
             size = len(ids)
     return frozenset(ids if len(ids) == size else ())
+
+
+def addition_of(group: Path, peer: str) -> Position | None:
+    """The entry that adds this member, if the log has no later change of members."""
+    changes = [(at, it) for at, it in _group_commands(group) if it[:1] in (_ADD_PEER, _REMOVE_PEER)]
+    return changes[-1][0] if changes and changes[-1][1] == _ADD_PEER + peer.encode() else None
+
+
+def noted_voters(group: Path) -> frozenset[str]:
+    """As the server last noted them beside the log. This checks no seal, and so loads no Numba."""
+    with suppress(OSError, struct.error, ValueError):
+        return frozenset(_peers((group / "peers.idx").read_bytes())[1])
+    return frozenset()
 
 
 def applied(group: Path) -> int:
@@ -177,7 +190,7 @@ def applied(group: Path) -> int:
 
 def purged(group: Path) -> int:
     """The last sequence that any purge since the group's snapshot drops, or 0."""
-    commands = _group_commands(group)
+    commands = (command for _, command in _group_commands(group))
     purges = (json.loads(c.removeprefix(_PURGE)) for c in commands if c.startswith(_PURGE))
     return max((int(purge["request"]["seq"]) - 1 for purge in purges), default=0)
 
@@ -277,10 +290,10 @@ def _raft_entries(group: Path) -> Iterator[tuple[Position, bytes]]:
                 yield Position(_RAFT_ENTRY.unpack_from(entry)[0], index), entry
 
 
-def _group_commands(group: Path) -> Iterator[bytes]:
-    for _, entry in _raft_entries(group):
+def _group_commands(group: Path) -> Iterator[tuple[Position, bytes]]:
+    for at, entry in _raft_entries(group):
         start = _RAFT_ENTRY.size
         for _ in range(_RAFT_ENTRY.unpack_from(entry)[1]):
             end = start + 4 + int.from_bytes(entry[start : start + 4], "little")
-            yield entry[start + 4 : end]
+            yield at, entry[start + 4 : end]
             start = end

@@ -19,15 +19,19 @@ from skywatch.storage.log.access import Access
 from skywatch.storage.log.jetstream.lanes import NatsLane
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.placement import group_of, hand_over
-from skywatch.storage.log.server.admission import FEWEST, Admission, Report, Reports
-from skywatch.storage.log.server.disk import META, Disk
+from skywatch.storage.log.server.admission import FEWEST, Admission, Report, Reports, Ruling
+from skywatch.storage.log.server.disk import META, Disk, Positions
 from skywatch.storage.log.server.files import peer_id
 from skywatch.storage.log.server.guest_book import Signature, is_latest, left_proof
+from skywatch.storage.log.server.membership import among_voters, counted, never_added
 from skywatch.storage.log.server.reports import all_lanes, greeting, survey
 from skywatch.storage.log.server.scrub import other_holders, whole_elsewhere
 from skywatch.storage.log.server.witness import Witness, process_identity
 from skywatch.storage.log.store import Store
 
+_NO_DATA: Final = (
+    "a disk with this cluster's data, as all are empty. Mount one, or `skywatch restore` a backup"
+)
 _TRUST_FILE: Final = "trusted"
 _LOOK_S: Final = 0.15
 _ELECTION_S: Final = 20.0
@@ -86,6 +90,7 @@ class _Gate:
         self._witness = Witness(access, machine, disk)
         self._peers: list[Report] = []  # as they last answered
         self._said: str | None = None
+        self._additions: Positions | None = None
         disk.remove_unusable_files()
         self._tails = disk.tails({})
         positions, self._damaged = disk.positions(), disk.inspect()
@@ -113,12 +118,14 @@ class _Gate:
     async def confirm_proof(self) -> None:
         if not self._proof:
             return
+        access = among_voters(self._access, self.report.voters.get(META))
         asking = asyncio.create_task(
-            is_latest(self._access, self._machine, self._proof, self._signature(), self._left)
+            is_latest(access, self._machine, self._proof, self._signature(), self._left)
         )
         try:
             while not (await asyncio.wait([asking], timeout=1))[0]:
-                self._say("other servers to answer, to show that no copy of this disk has run")
+                whom = " or ".join(sorted(self._proof.holders)) or "other servers"
+                self._say(f"{whom} to answer, to show that no copy of this disk has run")
                 if is_trusted(self._disk.folder, os.getpid()):
                     return
         finally:
@@ -142,11 +149,16 @@ class _Gate:
                 self.report = self.report.going_last()
             peers = await survey(self._access, self._machine, str(self._signature()))
             self._peers = [report for report in peers.values() if report]
-            reports = {**peers, self._machine: self.report}
-            ruling = admission.rule(reports, await all_lanes(self._access, peers))
+            reports = counted({**peers, self._machine: self.report}, self._access)
+            if place is None and not is_full:
+                self._drop_if_never_added(reports)
+            ruling = admission.rule(reports, await all_lanes(self._access, reports))
+            is_blank = not any(each.positions for each in (self.report, *self._peers))
+            if is_blank and ruling.may_start and self._access.has_begun:
+                ruling = Ruling(_NO_DATA, None)
             self._say(f"free space in {disk.folder}" if is_full else ruling.obstacle)
             if is_full:
-                self._wait_for_room(peers, is_due=ruling.withheld == frozenset())
+                self._wait_for_room(reports, is_due=ruling.withheld == frozenset())
             elif place is not None or ruling.may_start:
                 withheld = ruling.withheld if place is None else place and ruling.keeps(place)
                 self.report = self.report._replace(withheld=withheld)
@@ -173,8 +185,18 @@ class _Gate:
                 mending = (_mend(store.links, name, self._machine, disk) for name in damaged)
                 await asyncio.gather(*mending)
 
-    def _wait_for_room(self, peers: Reports, is_due: bool) -> None:
+    def _drop_if_never_added(self, reports: Reports) -> None:
+        """Raises _FolderChanged if it does."""
+        if self._additions is None:  # which takes another reading of the logs
+            self._additions = self._disk.additions(self.report.positions, self.report.id)
+        for group in never_added(self._machine, self._additions, reports):
+            if lane := self._disk.lanes().get(group):
+                self._disk.set_aside(lane)
+        self.check_folder()
+
+    def _wait_for_room(self, reports: Reports, is_due: bool) -> None:
         """A server that has a place but cannot catch up would keep out those that wait for one."""
+        peers = {machine: its for machine, its in reports.items() if machine != self._machine}
         is_awaited = any(report and report.withheld != frozenset() for report in peers.values())
         if is_awaited and all(peers.values()):
             self._give_up_place()

@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from skywatch.base.private import write_private
+from skywatch.base.spreading import majority
 from skywatch.storage.log.access import SYSTEM, Access, Server
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.system import ask_server
@@ -69,7 +70,8 @@ async def is_latest(
 ) -> bool:
     """Returns whether no start has come after the proof. It waits until enough servers can tell.
 
-    Asking signs the holders' books, so no copy of this disk can take the same proof up later.
+    Asking signs the holders' books, so no copy of this disk can take the same proof up later. A
+    holder whose host refuses the connection has ended, and its book with it, which does as well.
     """
     others = {server.machine: server for server in access.servers if server.machine != machine}
     # With one holder gone for good, what was left with the others is void already.
@@ -77,16 +79,20 @@ async def is_latest(
     if not (proof.was_let_go or holders or left):
         return True
     latest: dict[str, Signature | None] = {}
+    ended = set[str]()
 
     async def ask(server: Server) -> None:
         while server.machine not in latest:
             with suppress(ValueError, KeyError, *BROKEN):
-                latest[server.machine] = await _latest_at(access, server, own)
+                try:
+                    latest[server.machine] = await _latest_at(access, server, own)
+                except ConnectionRefusedError:
+                    ended.add(server.machine)
             await asyncio.sleep(_AGAIN_S)
 
     asking = {name: asyncio.create_task(ask(server)) for name, server in others.items()}
     try:
-        while len(latest) < _quorum(access) or (holders and holders.isdisjoint(latest)):
+        while len(latest) < _quorum(access) or (holders and holders.isdisjoint({*latest, *ended})):
             await asyncio.sleep(_AGAIN_S / 5)
         if left and holders:
             await asyncio.wait([asking[name] for name in holders], timeout=ASK_S)
@@ -113,7 +119,7 @@ def latest_among(names: Iterable[str], own: Signature) -> Signature | None:
 
 def _quorum(access: Access) -> int:
     """So many others always include one that any later start without a proof has asked."""
-    return len(access.servers) // 2
+    return majority(len(access.servers)) - 1
 
 
 def _farewell(access: Access, machine: str, proof: Proof, text: bytes) -> Signature:

@@ -9,6 +9,7 @@ import random
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 from typing import Final
 
@@ -20,11 +21,12 @@ from skywatch.base.rhythm import sleep_in_step
 from skywatch.storage.log.access import SYSTEM
 from skywatch.storage.log.jetstream.chatter import Chatter
 from skywatch.storage.log.jetstream.connection import BROKEN, Connection, connection
+from skywatch.storage.log.jetstream.groups import Group
 from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.keepers import COPYING, KEEPER_SUBJECT, is_fit_to_lead
 from skywatch.storage.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
-from skywatch.storage.log.jetstream.placement import Group, group_of, hand_over
-from skywatch.storage.log.jetstream.system import NUDGE, Extent, ask_server, extents
+from skywatch.storage.log.jetstream.placement import group_of, hand_over
+from skywatch.storage.log.jetstream.system import NUDGE, Extent, ask_server, extents, raft_states
 from skywatch.storage.log.server.candidacy import Candidacy
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.scrub import (
@@ -46,6 +48,7 @@ _SCRUB_BYTES_PER_S: Final = 10 << 20
 _SCRUB_EVERY_S: Final = 24 * 3600
 _LANES_AT_ONCE: Final = 8  # proving that one is damaged is mostly waiting
 _LOOK_S: Final = 1.0
+_AGAIN_EVERY: Final = 40  # looks, or 10 s
 _BUSY_BYTES: Final = 16 << 10
 _BURSTY_BYTES: Final = 256 << 10  # in a look
 _MUTE_LOOKS: Final = 40  # 10 s or more; a replica that is current serves reads within 2 s
@@ -140,17 +143,28 @@ class Keeper:
             self._system.say(NUDGE)
 
     async def rejoin(self) -> None:
-        """Let each new server into the groups that it started without."""
-        joined = None
-        while True:
-            if (server := self._server()) and server != joined:
+        """After each start, and again when another server comes or goes, or a group is unled."""
+        links, joined, changed_at = self._store.links, None, 0.0
+        for look in count():
+            is_due = look % _AGAIN_EVERY == 0
+            if is_due and (changed_at != links.changed_at or await self._lacks_a_leader()):
+                joined, changed_at = None, links.changed_at
+            server = self._server() if self._machine in links.access.places else None
+            if server and server != joined:
                 with suppress(psutil.NoSuchProcess, FileNotFoundError):
-                    access = self._store.links.access
-                    async for obstacle in rejoin(access, self._machine, self.disk.folder, server):
+                    joining = rejoin(links.access, self._machine, self.disk.folder, server)
+                    async for obstacle in joining:
                         self._awaited = obstacle
                     joined = server
                 self._awaited = None
             await sleep_in_step(_LOOK_S / 4)
+
+    async def _lacks_a_leader(self) -> bool:
+        with suppress(*BROKEN):
+            if self._system:
+                states, _ = await raft_states(self._system, self._address.name)
+                return not all(state.leader for state in states.values())
+        return False
 
     async def bar_damaged(self) -> None:
         candidacy = Candidacy(self._store.links, self._machine, self.disk)

@@ -18,10 +18,11 @@ import structlog
 from skywatch.base.spreading import majority
 from skywatch.storage.log.access import SYSTEM, machine_of
 from skywatch.storage.log.jetstream.connection import BROKEN, cancellable, connection
+from skywatch.storage.log.jetstream.groups import Group
 from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.lanes import NatsLane, call
 from skywatch.storage.log.jetstream.links import Links
-from skywatch.storage.log.jetstream.placement import Group, group_of
+from skywatch.storage.log.jetstream.placement import group_of
 from skywatch.storage.log.jetstream.system import raft_states
 from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import peer_id

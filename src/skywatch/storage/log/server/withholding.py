@@ -19,14 +19,15 @@ from skywatch.storage.log.jetstream.system import (
     groups_in,
     withheld_groups,
 )
-from skywatch.storage.log.server.admission import CANDIDACY, Admission, has_its_logs, is_in_the_way
+from skywatch.storage.log.server.admission import CANDIDACY, Admission
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.gate import is_trusted
+from skywatch.storage.log.server.guest_book import Signature
+from skywatch.storage.log.server.membership import counted
 from skywatch.storage.log.server.reloading import reconfigure
 from skywatch.storage.log.server.reports import all_lanes, metadata_of, survey
+from skywatch.storage.log.server.standstill import Standstill
 from skywatch.storage.log.server.witness import Witness
-
-LOOKS_IN_THE_WAY: Final = 60  # 15 s or more, in which any leader would have sent it an entry
 
 _RAFT: Final = "$NRG."
 _LOOK_S: Final = 0.25
@@ -87,15 +88,18 @@ def step_towards_barring(
 async def rejoin(
     access: Access, machine: str, data_dir: Path, server: psutil.Process
 ) -> AsyncIterator[str | None]:
-    """Yields what the server waits for, and ends once it is in every group, and has its logs."""
-    admission, looks_in_the_way = Admission(machine, access.replicas), 0
+    """Yields what the server waits for. It ends once that is in all groups, and keeps none out."""
+    admission, standstill = Admission(machine, access.replicas), Standstill(machine)
+    witness = Witness(access, machine, Disk(data_dir))
+    proof = await asyncio.to_thread(witness.look)  # to sign the books that the gate could not
+    name = access.server(machine).name
+    signature = str(Signature(name, proof.lineage, "running")) if proof else None
     while server.is_running():
-        reports = await survey(access)
-        if (mine := reports[machine]) and mine.running:
-            looks_in_the_way = looks_in_the_way + 1 if is_in_the_way(machine, reports) else 0
-            if looks_in_the_way > LOOKS_IN_THE_WAY:
+        reports = counted(await survey(access, signature=signature), access)
+        if (mine := reports.get(machine)) and mine.running:
+            if standstill.has_lasted(reports):
                 _log.warning("restarting storage, so that a server with more to give goes first")
-                (witness := Witness(access, machine, Disk(data_dir))).keep(None)
+                witness.keep(None)
                 witness.restart(server)
                 return
             if withheld := mine.withheld:
@@ -104,10 +108,10 @@ async def rejoin(
                 if kept != withheld:
                     await free_all_but(kept, access, machine, server)
                 yield ruling.obstacle
-            elif has_its_logs(machine, reports):
-                return
-            else:
+            elif standstill.looks:
                 yield None
+            else:
+                return
         await asyncio.sleep(_LOOK_S)
 
 
