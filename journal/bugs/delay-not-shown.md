@@ -80,6 +80,7 @@ That fits statuses that were once seen to say "on time" for a second, among verd
 
 **The limits.** In one world a feeder's kernel holds frames for 25 s after the repair. In the other its radio has fallen idle. Both answer probes and send nothing, so `partial` stays on.
 Likewise a sky that loses over half of its aircraft at once is `partial` for up to two minutes, where receivers have no counters.
-No status covers a queue in front of under a quarter of a node's feeders, or one that drops nothing and passes over half of a counterless flow. Those count as feed delay.
+No status covers a queue that drops nothing and passes over half of a counterless flow, or one in front of a minority of a district. Those count as feed delay.
+We once filed any queue in front of under a quarter of a node's feeders here too, but [that was a bug](regional-queue-says-on-time.md).
 
 Tests: tests/live/ingest/test_resends.py and test_congestion.py stage those worlds. Others are in test_node.py and test_farewells.py, and are the last of tests/feed/test_feeder.py and tests/live/scoring/test_pacer.py.

@@ -68,7 +68,7 @@ class Node:
         self.parcels.pace = 0.02  # so that so small a backlog takes a while
 
     def read(self, clock, tick, allowed):
-        """Each receiver's way lets so many ticks' frames pass."""
+        """Each receiver's way lets so many ticks' frames pass. Returns the messages."""
         self.batcher.frames_by_feed, copies = np.zeros(len(self.fed), int), []
         for row in np.flatnonzero(self.fed).tolist():
             for _ in range(min(allowed[row], len(way := self.ways[row]))):
@@ -92,6 +92,7 @@ class Node:
             sending = np.flatnonzero(self.fed & (self.live_at > clock - LIVE_S))
             self.parcels.roster.call(np.flatnonzero(self.fed), sending, sending[:0])
         self.parcels.add(batch, clock, self.awaited.on_beast)
+        return {message for message, _, _ in copies} - {-1}
 
     def commit(self):
         """Returns the entry, or None if a watermark will do."""
@@ -165,10 +166,9 @@ class World:
             hearers = np.argsort(np.hypot(*(self.sites - place).T))[: self.rng.integers(1, 6)]
             for row in hearers.tolist():
                 heard_now[row].append(len(self.sent))
-            nodes = {n for n, node in enumerate(self.nodes) if node.fed[hearers].any()}
             self.sent.append(self.clock)
             self.operator.append(region)
-            self.heard_by.append({self.domains[n] for n in nodes})
+            self.heard_by.append(set())
         for node in self.nodes:
             for row in np.flatnonzero(node.fed).tolist():
                 node.ways[row].append((self.clock, heard_now[row]))
@@ -180,8 +180,7 @@ class World:
 
     def _is_owed(self):
         """By operator: whether frames of one of its receivers are overdue, or it is dialling."""
-        silent, owed = self._victims("cut", "crash"), np.zeros(self.count, bool)
-        has_way = np.zeros(self.count, bool)
+        silent, has_way = self._victims("cut", "crash"), np.zeros(self.count, bool)
         for n, node in enumerate(self.nodes):
             queued = np.array([len(node.ways[row]) > 5 for row in range(self.count)])
             if n not in silent and not node.parcels.backlog:
@@ -189,7 +188,7 @@ class World:
         self._gaps |= ~has_way
         if not any(node.parcels.backlog for node in self.nodes):
             self._gaps = ~has_way
-        return np.bincount(self.region, owed | self._gaps) > 0
+        return np.bincount(self.region, self._gaps) > 0
 
     def run(self):
         pacer = Pacer(START, dict.fromkeys(self.domains, Consumed(0, START)))
@@ -233,7 +232,8 @@ class World:
         for n, node in enumerate(self.nodes):
             if n in self._victims("crash"):
                 continue
-            node.read(self.clock, tick, self._allowed(n, tick))
+            for message in node.read(self.clock, tick, self._allowed(n, tick)):
+                self.heard_by[message].add(self.domains[n])
             if n in self._victims("cut"):
                 continue
             if entry := node.commit():

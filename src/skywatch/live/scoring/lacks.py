@@ -20,6 +20,7 @@ from skywatch.cluster.config import Layout
 from skywatch.cluster.registry import Registry
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.roster import Feeding, decode_rows
+from skywatch.live.ingest.delays.congestion import TAIL_S
 from skywatch.live.ingest.delays.spools import REDIAL_S
 from skywatch.live.scoring.pacer import STRIDE_S, Standing
 
@@ -42,6 +43,7 @@ class Lacks:
         self._rosters: dict[int, tuple[float, bytes]] = {}  # by log, as are the next two
         self._gaps_s: dict[int, Array] = {}  # for how long each was uncovered while that log lagged
         self._owed: dict[int, Array] = {}
+        self._queued_at: dict[int, float] = {}  # by receiver
         self._on_time = self._held_up = self._held_from_well = np.zeros(0, bool)
 
     def note(self, now: float, logs: Mapping[int, Standing], lent: Collection[int]) -> None:
@@ -65,8 +67,9 @@ class Lacks:
                 held_from_well = held_from_well if log.lags else held_from_well | held
             if log.lags or n in lent:
                 fed[n] = held if is_known else np.ones(count, bool)  # any may feed it
-        covered = best >= Feeding.IDLE.value
-        self._on_time, self._held_up = best == Feeding.LIVE.value, held_up & ~covered
+        self._on_time = best == Feeding.LIVE.value
+        covered = self._on_time | ((best == Feeding.IDLE.value) & ~held_up)
+        self._held_up = held_up & ~covered
         self._held_from_well = held_from_well & ~covered
         before, self._gaps_s, self._owed = self._gaps_s, {}, {}
         for n, its_own in fed.items():
@@ -90,15 +93,17 @@ class Lacks:
         return squares.as_runs((reached > 1) | _reach(queued))
 
     def _queued(self) -> Array:
-        """The squares of the receivers that are held up with most of their district."""
+        """The squares of receivers that are or just were held up with most of their district."""
+        rows = np.flatnonzero(self._held_from_well)
         doubted, held_up = map(self._squares_of, (self._held_from_well, self._held_up))
-        queued = [doubted[:0]]
         for km in DISTRICTS_KM if len(held_up) >= MAJORITY else ():
             counts = squares.count_near(doubted, held_up, km)
-            if len(near := doubted[counts >= MAJORITY]):
-                on_time = squares.count_near(near, self._squares_of(self._on_time), km)
-                queued.append(near[counts[counts >= MAJORITY] - on_time >= MAJORITY])
-        return np.concatenate(queued)
+            if len(many := np.flatnonzero(counts >= MAJORITY)):
+                on_time = squares.count_near(doubted[many], self._squares_of(self._on_time), km)
+                outnumbering = many[counts[many] - on_time >= MAJORITY]
+                self._queued_at |= dict.fromkeys(rows[outnumbering].tolist(), self._now)
+        self._queued_at = {r: at for r, at in self._queued_at.items() if at > self._now - TAIL_S}
+        return np.asarray(doubted[np.isin(rows, [*self._queued_at])])
 
     def _squares_of(self, chosen: Array) -> Array:
         """A receiver that moves gets a new row, so only new ones need placing."""

@@ -66,7 +66,8 @@ class Awaited:
         feeds, receivers = batcher.feeds.all_open()
         if batcher.is_thawing:
             return receivers
-        stopped, sending = self._flows.stopped(feeds, now), self._flows.sending(feeds, now)
+        stopped = self._flows.stopped(feeds, now, self._congestion.were_late(receivers))
+        sending = self._flows.sending(feeds, now)
         if len(stopped) > len(sending) and not (self.on_beast or self._is_cut):
             stopped = stopped[:0]
         silent, others = map(batcher.feeds.receivers.take, (stopped, sending))

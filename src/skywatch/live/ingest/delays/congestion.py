@@ -6,6 +6,7 @@ else their flow collapses.
 """
 
 import math
+from typing import Final
 
 import numpy as np
 
@@ -13,6 +14,9 @@ from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED
 from skywatch.live.ingest.connections.connection import DEAD_S, Connection, Sweep
+
+TAIL_S: Final = 5.0
+"""A queue drains unevenly, so it counts for this much longer while any feeder is still late."""
 
 _LATE = CLOCKED | BACKLOG
 _FEWEST, _SHARE = 3, 0.25  # of the receivers just heard. TCP shares a narrow link very unevenly.
@@ -26,7 +30,7 @@ class Congestion:
         self.late: Array = np.zeros(0, bool)  # by receiver, even while they are too few for that
         self._flags: Array = np.zeros(0, np.uint8)  # of each receiver's last copy
         self._heard: Array = np.zeros(0)  # when that came
-        self._since = math.inf
+        self._since, self._shown_at = math.inf, -math.inf
         self._holes: dict[Connection, float] = {}  # since when each has had one
 
     def note(
@@ -45,9 +49,15 @@ class Congestion:
         is_held_up[thinned[self._flags[thinned] & CLOCKED == 0]] = True
         self.late = is_held_up | (is_heard & (self._flags & _LATE == _LATE))
         late = np.count_nonzero(self.late)
-        is_congested = late >= _FEWEST and late > _SHARE * np.count_nonzero(is_heard | is_held_up)
+        if late >= _FEWEST and late > _SHARE * np.count_nonzero(is_heard | is_held_up):
+            self._shown_at = now
+        is_congested = late > 0 and now < self._shown_at + TAIL_S
         self._since = min(self._since, now - LIVE_S) if is_congested else math.inf
         self.lasted_s = max(now - self._since, 0.0)
+
+    def were_late(self, receivers: Array) -> Array:
+        """Whether the last copy of each was, however long ago."""
+        return np.asarray(np.append(self._flags, 0).take(receivers, mode="clip") & _LATE == _LATE)
 
     def _held_up(self, sweep: Sweep, now: float) -> list[int]:
         """Receivers with no counter. Asking costs a system call, so those just read are spared."""

@@ -60,12 +60,14 @@ class Flows:
     def sending(self, feeds: Array, now: float) -> Array:
         return np.asarray(feeds[self._flows["heard"][feeds] > now - LIVE_S])
 
-    def stopped(self, feeds: Array, now: float) -> Array:
-        """Those of these open feeds that were busy, and fell silent all at once."""
+    def stopped(self, feeds: Array, now: float, were_late: Array) -> Array:
+        """Those of these open feeds that fell silent all at once, while they were busy or late."""
         flows = self._flows
         is_busy = np.minimum(flows["usual"][feeds], flows["latest"][feeds]) >= BUSY_FRAMES_PER_S
         silent_s = now - flows["heard"][feeds]
-        return np.asarray(feeds[is_busy & (silent_s > LIVE_S) & (silent_s < AFTER_CUT_S)])
+        return np.asarray(
+            feeds[(is_busy | were_late) & (silent_s > LIVE_S) & (silent_s < AFTER_CUT_S)]
+        )
 
     def _end_span(self) -> None:
         """The usual flow is a median, so that a burst of backlog does not raise it."""
