@@ -128,7 +128,7 @@ def test_readsb_loses_nothing_on_the_documented_lines_while_a_node_is_silent(clu
 @pytest.mark.parametrize(
     ("names", "option", "protocol"),
     [
-        (("r2", "r3"), "--net-ingest", "beast_reduce_plus_out"),
+        (("r2", "r3"), "--net-ingest", "beast_reduce_plus_out"),  # as releases up to 0.6 advised
         (("r4", "r5"), "--debug=D", "beast_out"),
     ],
 )

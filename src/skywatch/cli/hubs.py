@@ -13,6 +13,7 @@ from skywatch.cluster import edits
 from skywatch.cluster.access import commit, connect
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Change, Registry, uuid_digest
+from skywatch.live.ingest.connections.reduction import ADVICE
 from skywatch.live.ingest.enquiry import HubState, ask_nodes
 from skywatch.offline.files.receivers import read_receivers
 
@@ -54,7 +55,7 @@ def add(hub: str, file: Path, config: Config) -> None:
 @command.command("list")
 @config_option
 def list_(config: Config) -> None:
-    """Show each hub, and the receivers behind it that are not enrolled."""
+    """Show each hub, whether it reduces frames, and its receivers that are not enrolled."""
     registry, states = asyncio.run(_ask(config))
     rows = []
     for name, hub in registry.hubs.items():
@@ -64,6 +65,9 @@ def list_(config: Config) -> None:
         counts = map(str, (len(own), len(hub.receivers), heard, len(unknown)))
         rows.append((name, "yes" if hub.uuid_digest else "no", *counts))
     print_table(("id", "may feed", "nodes", "enrolled", "heard", "unknown"), rows)
+    for name, own in states.items():
+        if any(state.is_reduced for state in own):
+            click.echo(f"\n{name} {ADVICE}.")
     frames = {
         (name, source): count
         for name, own in states.items()

@@ -78,6 +78,7 @@ def _hubs(feeders: Feeders, batcher: Batcher) -> dict[str, HubState]:
                 f"{source >> 32:08x}": count
                 for source, count in batcher.strangers[hub.sender].items()
             },
+            hub.copies.are_reduced,
         )
         for hub in feeders
         if isinstance(hub.sender, str)

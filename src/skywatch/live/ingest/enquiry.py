@@ -26,6 +26,7 @@ class ReceiverState(msgspec.Struct, frozen=True):
 class HubState(msgspec.Struct, frozen=True):
     receivers: int  # enrolled ones that it has forwarded on this connection
     unknown: dict[str, int]  # frames, by the first eight digits of each other receiver's UUID
+    is_reduced: bool = False  # see connections/reduction.py
 
 
 class NodeState(msgspec.Struct, frozen=True):

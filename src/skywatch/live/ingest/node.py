@@ -39,6 +39,7 @@ from skywatch.live.ingest.batching.parser import Parser, Piece
 from skywatch.live.ingest.batching.revocations import Revocations
 from skywatch.live.ingest.connections.connection import Connection, Sweep
 from skywatch.live.ingest.connections.ports import Ports
+from skywatch.live.ingest.connections.reduction import ADVICE
 from skywatch.live.ingest.connections.sweep import Feeders
 from skywatch.live.ingest.delays.awaited import Awaited
 from skywatch.live.ingest.delays.congestion import Congestion
@@ -290,7 +291,7 @@ class _Ingest:
         if not self._ports.are_open:
             return "its machine is being removed" if self._is_leaving else "refusing feeders"
         alone = len({each.machine for each in self._node.newest_layout.with_role(Role.INGEST)}) == 1
-        parting = self._gossip.peers.is_parting and not alone
+        parting = self._gossip.is_parting and not alone
         return "some receivers' two connections have yet to reach two machines" if parting else None
 
     async def _read(self, lead_s: float) -> None:
@@ -385,10 +386,13 @@ class _Ingest:
         self._node.facts["feeders"] = len(self._feeders)
         if self._stance.ending.phase is Phase.DRAINED:
             self._node.facts[DRAINED] = "yes"  # the controller waits for this
+        self._node.alarms.pop("reduced", None)
+        if hubs := sorted({str(c.sender) for c in self._feeders.roll.hubs if c.copies.are_reduced}):
+            self._node.alarms["reduced"] = "; ".join(f"hub {name} {ADVICE}" for name in hubs)
         self._node.alarms.pop("unparted", None)
-        if unparted := self._gossip.peers.pairs.unparted:
+        if unparted := self._gossip.unparted:
             self._node.alarms["unparted"] = (
-                f"{unparted:,} receivers keep both their connections on this machine, "
+                f"{unparted} keep both their connections on this machine, "
                 "so its failure would cut them off"
             )
         if lost := self._recorder.lost:

@@ -243,6 +243,7 @@ class Batcher:
         UNKNOWN.labels(name).inc(int(counts[(feeds < 0) & (sources != 0)].sum()))
         frames["receiver"] = feeds[each]
         self.unknown.keep(hub, frames)
+        hub.copies.note(frames, self._time)
 
     def _listed(self, hub: Connection, frames: Array) -> Array:
         """Those of the frames that passed for strangers' whose receivers have proved listed."""

@@ -11,6 +11,7 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.live.ingest.connections.direct import Reads
+from skywatch.live.ingest.connections.reduction import Copies
 from skywatch.live.ingest.connections.relays import Relay
 
 PROBE_S: Final = 4
@@ -35,6 +36,7 @@ class Connection:
     waited_s: float = 0.0  # from when the kernel took it until that was read
     source: int = 0  # the receiver id that a hub last gave
     behind: dict[int, int] = field(default_factory=dict)  # a hub's receivers so far, by that id
+    copies: Copies = field(default_factory=Copies)  # that a hub forwards
     feeds: dict[int, int] = field(default_factory=dict)  # by receiver; see batching/feeds.py
     feed: int = -1  # the one of those that is the sender's own
     spent: float = 0.0  # its token bucket of bytes, as the sweep at which that was or will be empty

@@ -46,6 +46,7 @@ class Roll(NamedTuple):
     receivers: Array  # of those
     spooling: set[int]  # the ones that use `skywatch feed`
     away: list[Connection]  # sent away, and still open
+    hubs: list[Connection]  # that are staying, oldest first
 
 
 class _Plain:
@@ -105,7 +106,8 @@ class Feeders:
             staying = [(c.sender, c) for c in self if isinstance(c.sender, int) and not c.sent_away]
             receivers = np.array([row for row, _ in staying], np.int64)
             spooling = {row for row, each in staying if each.relay}
-            self._roll = Roll(staying, receivers, spooling, [c for c in self if c.sent_away])
+            hubs = [c for c in self if c.is_hub and not c.sent_away]
+            self._roll = Roll(staying, receivers, spooling, [c for c in self if c.sent_away], hubs)
         return self._roll
 
     @property

@@ -1,8 +1,10 @@
 """An ingest node's part in the exchange of reports."""
 
-from itertools import compress
+from collections import defaultdict
+from itertools import compress, count
 
 import numpy as np
+from msgspec.structs import replace
 from prometheus_client import Counter
 
 from skywatch.base.jit import Array, kernel
@@ -24,12 +26,24 @@ SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to another 
 class Gossip:
     def __init__(self, ingest: int, domain: str, feeders: Feeders, batcher: Batcher) -> None:
         self.peers = Peers(ingest, domain)
+        self._hubs = Peers(ingest, domain)  # to which each hub is one receiver
+        self._hub_numbers: defaultdict[str, int] = defaultdict(count().__next__)
         self._ingest = ingest
         self._feeders, self._batcher = feeders, batcher
         self._count = 0
         self._ignoring: dict[Connection, int] = {}  # for how many reports
         self._hearing: Array = np.zeros(0, bool)  # by receiver, since the last report
         self._more_to_come = False  # so a silent feeder may hold frames
+
+    @property
+    def is_parting(self) -> bool:
+        return self.peers.is_parting or self._hubs.is_parting
+
+    @property
+    def unparted(self) -> str:
+        """Who keeps two connections to this machine, and none to another."""
+        counts = (self.peers.pairs.unparted, "receivers"), (self._hubs.pairs.unparted, "hubs")
+        return " and ".join(f"{number:,} {kind}" for number, kind in counts if number)
 
     def note(self, batch: Batch, *, more_to_come: bool = False) -> None:
         """Only a long frame with a sound checksum shows an antenna. Noise passes for short ones."""
@@ -47,15 +61,17 @@ class Gossip:
         for report in heard:
             self._compare(report, feeds, receivers, now)
             self._batcher.quarantines.hear(report.quarantines, now)
+        self._hubs.domain = self.peers.domain
+        self._hubs.hear(map(self._of_hubs, heard), now)
         roll, sending = self._feeders.roll, self._sending(now)
-        stalled = self._stalled(sending, now)
-        sound = [c for c in roll.staying if c[1] not in stalled] if stalled else roll.staying
-        if spare := self.peers.to_send_on(sound, sending, slow=health.slow, spooling=roll.spooling):
+        sound = self._keeping_up(self.peers, roll.staying, sending, now)
+        spare = self.peers.to_send_on(sound, sending, slow=health.slow, spooling=roll.spooling)
+        if spare := spare + self._spare_hubs(sending, now):
             self._feeders.send_away(spare)
             SENT_ON.inc(len(spare))
             sending = self._sending(now)
         roll, is_calm = self._feeders.roll, health.prompt and not self._more_to_come
-        self._reset_deaf(dict(roll.staying) if is_calm and roll.away else {}, sending, now)
+        self._reset_deaf(roll.away if is_calm else [], now)
         chosen = self._to_describe(receivers)
         stations = self._batcher.intake.describe(feeds[chosen], now)
         feeders = len(roll.staying) if health.has_room else None
@@ -75,6 +91,8 @@ class Gossip:
             hearing,
             now,
             health.only_lags,
+            {str(each.sender): False for each in roll.hubs}
+            | {str(each.sender): True for each in self._live(roll.hubs, now)},
         )
 
     def sending_at(self, time: float) -> dict[Connection, bool]:
@@ -96,30 +114,60 @@ class Gossip:
         return self._live([each for _, each in covered if each.is_plain], now)
 
     def _live(self, connections: list[Connection], now: float) -> list[Connection]:
-        known = [each for each in connections if each.feed >= 0]
-        feeds = np.array([each.feed for each in known], np.int64)
-        return [*compress(known, self._batcher.intake.are_live(feeds, now))]
+        return [*compress(connections, self._are_live(connections, now))]
 
-    def _stalled(self, sending: Array, now: float) -> set[Connection]:
-        """The plain connections that do not keep up with another of the same receiver, or may not.
+    def _are_live(self, connections: list[Connection], now: float) -> Array:
+        feeds = np.array([each.feed for each in connections], np.int64)
+        live = feeds >= 0
+        live[live] = self._batcher.intake.are_live(feeds[live], now)
+        for place in np.flatnonzero(feeds < 0).tolist():
+            if (each := connections[place]).is_hub:
+                live[place] = len(self._sending_on(each, now)) > 0
+        return live
+
+    def _sending_on(self, connection: Connection, now: float) -> Array:
+        receivers, feeds = np.array([*connection.feeds.items()], np.int64).reshape(-1, 2).T
+        return np.asarray(receivers[self._batcher.intake.are_live(feeds, now)])
+
+    def _of_hubs(self, report: Report) -> Report:
+        numbers = np.array([self._hub_numbers[name] for name in report.hubs], np.int64)
+        sending = numbers.compress([*report.hubs.values()])
+        return replace(report, connected=as_bits(sending), attached=as_bits(numbers))
+
+    def _spare_hubs(self, sending: Array, now: float) -> list[Connection]:
+        """Two programs may share a hub's UUID, so most of its receivers must be heard twice."""
+
+        def is_doubled(hub: Connection) -> bool:
+            rows = self._sending_on(hub, now)
+            twice = (np.bincount(sending)[rows] > 1) | (self.peers.elsewhere(rows, here=True) >= 0)
+            return 2 * int(twice.sum()) >= len(rows)
+
+        hubs = self._feeders.roll.hubs
+        staying = [(self._hub_numbers[str(each.sender)], each) for each in hubs]
+        live = np.array([n for n, _ in staying], np.int64)[self._are_live(hubs, now)]
+        sound = self._keeping_up(self._hubs, staying, live, now)
+        return [*filter(is_doubled, self._hubs.to_send_on(sound, live, slow=False))]
+
+    def _keeping_up(
+        self, peers: Peers, staying: list[tuple[int, Connection]], sending: Array, now: float
+    ) -> list[tuple[int, Connection]]:
+        """Leaves out Beast connections that lag behind another of the same sender, or may do.
 
         Such a one must stay, since its feeder would drop what it has yet to deliver. Nor can it
         stand in for the other.
         """
-        roll, peers = self._feeders.roll, self.peers
-        rows = roll.receivers
+        rows = np.array([row for row, _ in staying], np.int64)
         is_heard = (peers.elsewhere(rows) >= 0) | (peers.elsewhere(rows, here=True) >= 0)
-        feeds = np.array([each.feed for _, each in roll.staying], np.int64)
-        is_live = feeds >= 0
-        is_live[is_live] = self._batcher.intake.are_live(feeds[is_live], now)
+        is_live = self._are_live([each for _, each in staying], now)
         doubted = np.flatnonzero((is_heard | (np.bincount(rows)[rows] > 1)) & ~is_live)
         is_busy = is_heard[doubted] | np.isin(rows[doubted], sending)
-        twins = (roll.staying[place][1] for place in doubted.tolist())
-        return {
+        twins = (staying[place][1] for place in doubted.tolist())
+        stalled = {
             each
             for each, busy in zip(twins, is_busy.tolist(), strict=True)
-            if each.is_plain and (busy or self._more_to_come or each.unheard_s > PROBE_S + 1)
+            if not each.relay and (busy or self._more_to_come or each.unheard_s > PROBE_S + 1)
         }
+        return [each for each in staying if each[1] not in stalled] if stalled else staying
 
     def _sending(self, now: float) -> Array:
         feeds = self._batcher.feeds.all_open()[0]
@@ -128,20 +176,17 @@ class Gossip:
         live = staying[self._batcher.intake.are_live(staying, now)]
         return np.asarray(self._batcher.feeds.table["receiver"][live])
 
-    def _reset_deaf(self, staying: dict[int, Connection], sending: Array, now: float) -> None:
+    def _reset_deaf(self, leaving: list[Connection], now: float) -> None:
         """A feeder that never reads moves only when a write fails.
 
         That loses nothing while its other connection to this node is sending the same, or
         both have been idle since the same heartbeat.
         """
-        away = {
-            each: staying[each.sender]
-            for each in self._feeders.roll.away
-            if each.feed >= 0 and each.sender in staying
-        }
-        live = self._batcher.intake.are_live(np.array([c.feed for c in away], np.int64), now)
+        staying = {c.sender: c for c in self._feeders if not c.sent_away} if leaving else {}
+        away = {each: staying[each.sender] for each in leaving if each.sender in staying}
         idle = np.array([_idle_together(*pair) for pair in away.items()], bool)
-        spare = np.where(np.isin([each.sender for each in away], sending), live, idle)
+        is_busy = [len(self._sending_on(each, now)) > 0 for each in away.values()]
+        spare = np.where(is_busy, self._are_live([*away], now), idle)
         self._ignoring = {each: self._ignoring.get(each, 0) + 1 for each in compress(away, spare)}
         self._feeders.close(c for c, reports in self._ignoring.items() if reports >= _DEAF_REPORTS)
 

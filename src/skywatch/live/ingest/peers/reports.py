@@ -52,6 +52,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     hearing: Array | None = None  # a bit for each that sent live ADS-B since the last report
     time: float | None = None  # at which it was made; an older node does not say
     only_lags: bool = False  # if it wants no more feeders, it has lost none by that
+    hubs: dict[str, bool] = {}  # those that are attached, and whether each is sending
 
 
 def encode_report(report: Report) -> bytes:
