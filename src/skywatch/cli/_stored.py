@@ -32,14 +32,14 @@ class Stored(NamedTuple):
 @contextlib.asynccontextmanager
 async def stored(config: Config, wanted: Wanted, operator: str | None) -> AsyncIterator[Stored]:
     async with reading(config) as (config, store, registry):
+        extent = await export.extent_of(config, store)
         async with majority_answers(config):
-            extent = await export.extent_of(store, config.layout)
             await registry.refresh()
         last = await last_step(config, store) if wanted.episodes else 0
         selection, _ = await wanted.selection(store, last)
         if operator is not None:
             require_operator(registry, operator)
-        yield Stored(History(config, store, registry), extent, selection, registry)
+        yield Stored(History(config, store, registry, insists=True), extent, selection, registry)
 
 
 def require_operator(registry: Registry, name: str) -> None:

@@ -56,7 +56,7 @@ async def _replay(
 ) -> list[str]:
     async with contextlib.AsyncExitStack() as stack:
         config, store, registry = await stack.enter_async_context(reading(config))
-        history, counts = History(config, store, registry), config.layout.shard_counts
+        history, counts = History(config, store, registry, insists=True), config.layout.shard_counts
         history.archive.threads = THREADS
         if sample:
             used = await choosing.engines_used(history, counts)

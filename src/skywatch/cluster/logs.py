@@ -45,7 +45,8 @@ def upstream_rank(name: str) -> tuple[int, int]:
     kind, *numbers = name.split("-")
     order = (AUDIT, ALERTS, "shard", "checkpoints", CALIBRATION, CELLS, "receptions", REGISTRY)
     # A generation of shards starts from the one before.
-    return order.index(kind) if kind in order else -1, -int(numbers[0]) if numbers else 0
+    generation = int(numbers[0]) if numbers and kind != "receptions" else 0
+    return order.index(kind) if kind in order else -1, -generation
 
 
 @dataclass(frozen=True)

@@ -2,22 +2,26 @@
 
 import asyncio
 import shutil
+from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from skywatch.base.errors import FormatError, SkywatchError
 from skywatch.base.packing import pack
 from skywatch.cluster.backups.folder import ARCHIVE_FOLDER, LOGS_FILE, SavedLogs
 from skywatch.cluster.registry import FORMAT, Change, Settings
 from skywatch.formats.receptions import decode_batch
+from skywatch.history.archive.export import extent_of
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.opening import Archive
-from skywatch.history.archive.sources import Sources
+from skywatch.history.archive.sources import Sources, Unavailable
 from skywatch.history.backups.making import copy_cluster
 from skywatch.history.backups.places import Backup
 from skywatch.history.backups.taking import take
 from skywatch.history.replay import choosing
+from skywatch.storage.log.log import Readable
 from tests.history.archive.rig import batch_meaning, by_aircraft
 from tests.live.ingest.made_up import AIRCRAFT
 
@@ -39,7 +43,10 @@ def segments_in(folder):
 
 
 def flip_a_bit(folder):
-    path = min(folder.glob(f"{ARCHIVE_FOLDER}/segments/*/*/receptions-*"))
+    flip_a_bit_of(min(folder.glob(f"{ARCHIVE_FOLDER}/segments/*/*/receptions-*")))
+
+
+def flip_a_bit_of(path):
     data = bytearray(path.read_bytes())
     data[len(data) // 2] ^= 1
     path.write_bytes(data)
@@ -144,6 +151,80 @@ def test_a_damaged_segment_is_not_replaced_by_a_thinned_one(run, backup):
         flip_a_bit(backup)
         with pytest.raises(SkywatchError, match="back up to a new folder"):
             await back_up(rig, backup)
+
+    run(story)
+
+
+@pytest.mark.parametrize("encrypt", [False, True])
+@pytest.mark.parametrize("harm", [flip_a_bit_of, Path.unlink])
+@pytest.mark.parametrize("begun_early", [False, True])
+def test_a_thinned_segment_is_mended_and_keeps_what_was_put_back(
+    run, backup, tmp_path, begun_early, harm, encrypt
+):
+    def sizes():
+        return {each: each.stat().st_size for each in backup.glob("archive/segments/*/*/*")}
+
+    async def story(rig):
+        rig.suspect = AIRCRAFT[0]
+        await asyncio.sleep(115)
+        if begun_early:
+            await back_up(rig, backup, encrypt=encrypt)
+        listed = segments_in(backup)
+        await thin(rig)
+        await back_up(rig, backup, encrypt=encrypt)
+        folder = min(
+            each
+            for each in backup.glob("archive/segments/*/*")
+            if each.name not in listed and any(each.glob("receptions-*"))
+        )
+        assert rig.thinned("a")[int(folder.name) - 1]
+        before = sizes()
+        harm(min(folder.glob("receptions-*")))
+        await back_up(rig, backup)
+        assert sizes().items() >= before.items()
+        take(Backup(backup), tmp_path / "new")
+
+    run(story)
+
+
+@pytest.mark.parametrize("command", ["backup", "export"])
+def test_many_distant_logs_take_no_longer_than_a_few(run, backup, monkeypatch, command):
+    last = Readable.last
+
+    async def slowly(log):
+        await asyncio.sleep(6 * log.name.startswith("shard"))
+        return await last(log)
+
+    async def story(rig):
+        await asyncio.sleep(20)
+        monkeypatch.setattr(Readable, "last", slowly)
+        if command == "export":
+            assert len((await extent_of(rig.config, rig.store)).shards) == 6
+        else:
+            await back_up(rig, backup)
+            with SavedLogs.reading(backup) as saved:
+                assert saved.span("shard-0-5")
+
+    run(story, shards=6)
+
+
+@pytest.mark.parametrize("silent_s", [25, 1000])
+def test_a_command_waits_a_minute_for_archivers_that_are_silent(run, silent_s):
+    async def story(rig):
+        await asyncio.sleep(100)
+        config, loop = replace(rig.config, machine="elsewhere"), asyncio.get_running_loop()
+        sources = Sources.of_cluster(config, rig.store, rig.registry, insists=True)
+        for archiver in rig.archivers.values():
+            archiver.kill()
+            loop.call_later(silent_s, archiver.revive)
+        began = loop.time()
+        if silent_s < 60:
+            assert await sources.manifest(rig.segments()[0])
+            return
+        for within_s in (100, 110):  # so those that are gone are waited for only once
+            with pytest.raises(Unavailable):
+                await sources.manifest(rig.segments()[0])
+            assert 60 <= loop.time() - began < within_s
 
     run(story)
 

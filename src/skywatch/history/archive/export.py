@@ -10,7 +10,8 @@ import numpy as np
 import pyarrow as pa
 
 from skywatch.cluster import logs
-from skywatch.cluster.config import Layout, Role
+from skywatch.cluster.access import majority_answers
+from skywatch.cluster.config import Config, Role
 from skywatch.core.intake.records import RECEPTION
 from skywatch.formats.receptions import decode_header, first_id_of
 from skywatch.history.archive import heard
@@ -24,7 +25,7 @@ from skywatch.history.archive.selection import ALWAYS, EVERYTHING, Period, Selec
 from skywatch.history.archive.tables.frames import Aircraft, heads_of
 from skywatch.history.archive.tables.parts import decode_part, decode_verdicts
 from skywatch.history.archive.trimming import shards_of
-from skywatch.storage.log import Store
+from skywatch.storage.log import Entry, Store
 
 _GAP_S: Final = 10.0  # between two verdicts in an area, over which the aircraft is taken to stay
 
@@ -38,21 +39,32 @@ class Extent(NamedTuple):
     receptions: int  # the rows of the reception logs, however many of them are the same reception
 
 
-async def extent_of(store: Store, layout: Layout) -> Extent:
+async def extent_of(config: Config, store: Store) -> Extent:
     """Verdicts are counted first, so every reception that they name is inside it."""
-    catalogue = await Catalogue.open(store)
-    archived = await catalogue.get((await catalogue.newest()).archived)
-    shards, heard, count = {}, {}, 0
-    for generation in range(len(layout.shard_counts)):
-        for shard in shards_of(layout, generation):
-            shards[shard.log] = await (await store.log(shard.log)).last()
-    for ingest in layout.with_role(Role.INGEST):
-        name = logs.reception_log(ingest.index)
+
+    async def last_tick(name: str) -> int:
+        return await (await store.log(name)).last()
+
+    async def last_heard(name: str) -> Entry | None:
         if name not in archived.ends and not await store.has_log(name):
-            continue  # its node has never run, and there may be no room to create it
-        if latest := await (await store.log(name)).latest():
-            header, heard[name] = decode_header(latest.data), latest.number
-            count += header.first_id + header.count - first_id_of(ingest.index)
+            return None  # its node has never run, and there may be no room to create it
+        return await (await store.log(name)).latest()
+
+    layout = config.layout
+    names = [s.log for n in range(len(layout.shard_counts)) for s in shards_of(layout, n)]
+    async with majority_answers(config):
+        catalogue = await Catalogue.open(store)
+        archived = await catalogue.get((await catalogue.newest()).archived)
+    async with majority_answers(config):
+        shards = dict(zip(names, await asyncio.gather(*map(last_tick, names)), strict=True))
+    ingests = {logs.reception_log(n.index): n.index for n in layout.with_role(Role.INGEST)}
+    async with majority_answers(config):
+        latest = await asyncio.gather(*map(last_heard, ingests))
+    heard, count = {}, 0
+    for (name, index), entry in zip(ingests.items(), latest, strict=True):
+        if entry:
+            header, heard[name] = decode_header(entry.data), entry.number
+            count += header.first_id + header.count - first_id_of(index)
     return Extent(archived, shards, heard, count)
 
 

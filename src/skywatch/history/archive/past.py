@@ -34,8 +34,15 @@ _T = TypeVar("_T")
 class History:
     """Stands in for a Store, for reading. What neither has any more raises Trimmed."""
 
-    def __init__(self, config: Config, store: Store, registry: Registry | None = None) -> None:
-        sources = Sources.of_cluster(config, store, registry)
+    def __init__(
+        self,
+        config: Config,
+        store: Store,
+        registry: Registry | None = None,
+        *,
+        insists: bool = False,
+    ) -> None:
+        sources = Sources.of_cluster(config, store, registry, insists=insists)
         self.store, self.archive = store, Archive(store, sources)
         self._pasts: dict[str, Past] = {}
 

@@ -31,10 +31,11 @@ from skywatch.history.archive.placement import COPIES, ranked
 from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.s3 import StoreError
 from skywatch.history.archive.shelf import Shelf
-from skywatch.history.archive.transfer import MOST_CHUNKS, Remote
+from skywatch.history.archive.transfer import LONGEST_SILENCE_S, MOST_CHUNKS, Remote
 from skywatch.storage.log import Bus, Store
 
 _FILES_AT_ONCE: Final = MOST_CHUNKS + 4  # some are being checked and synced
+_PAUSE_S: Final = 1.0
 _T = TypeVar("_T")
 
 Fetched: TypeAlias = tuple[Part, dict[str, bytes]]
@@ -60,16 +61,27 @@ class Sources:
         patience_s: float = 1.0,
         bucket: Callable[[], Awaitable[Bucket | None]] = lambda: asyncio.sleep(0),
         doubt: Callable[[str, int], int] = lambda _archiver, _segment: 0,
+        insists: bool = False,
     ) -> None:
-        """`doubt` ranks archivers by how unlikely they are to give a segment."""
-        self._doubt = doubt
+        """`doubt` ranks archivers by how unlikely they are to give a segment.
+
+        One that `insists` waits for silent archivers. It is for commands, which have no next try.
+        """
+        self._doubt, self._insists = doubt, insists
         self._bus, self._folders, self._archivers = bus, folders, archivers
         self._places, self._patience_s, self._bucket = places, patience_s, bucket
         self._remotes: dict[tuple[str, str], Remote] = {}
         self._files = asyncio.Semaphore(_FILES_AT_ONCE)
 
     @classmethod
-    def of_cluster(cls, config: Config, store: Store, registry: Registry | None = None) -> Self:
+    def of_cluster(
+        cls,
+        config: Config,
+        store: Store,
+        registry: Registry | None = None,
+        *,
+        insists: bool = False,
+    ) -> Self:
         """It follows the registry's layout, since copies move as machines come and go.
 
         With no registry, the object store is looked up whenever a segment is missed.
@@ -96,7 +108,9 @@ class Sources:
             place = current.settings.object_store
             return Bucket.at(place, config.layout.cluster_id) if place else None
 
-        return cls(store.bus, folders, others, lambda: layout().places, bucket=bucket)
+        return cls(
+            store.bus, folders, others, lambda: layout().places, bucket=bucket, insists=insists
+        )
 
     @classmethod
     def of_archiver(
@@ -129,6 +143,9 @@ class Sources:
 
     async def manifest(self, segment: Segment) -> Manifest:
         return await self._with_manifest(segment, lambda manifest, _: asyncio.sleep(0, manifest))
+
+    async def file(self, segment: Segment, file: File) -> bytes:
+        return await self._read(segment, file, [])
 
     async def fetch(
         self, segment: Segment, tables_of: Callable[[Part], Iterable[str]]
@@ -245,6 +262,12 @@ class Sources:
                 yield partial(_read_store, bucket, version, failures), True
         for remote in remotes[ahead:]:
             yield partial(remote.read, name), False
+        now = asyncio.get_running_loop().time
+        until = now() + LONGEST_SILENCE_S * self._insists
+        while now() < until and (remotes := [r for r in remotes if r.may_yet_give(name)]):
+            await asyncio.sleep(_PAUSE_S)
+            for remote in remotes:
+                yield partial(remote.read, name, slowly=True), False
 
 
 async def _read_store(

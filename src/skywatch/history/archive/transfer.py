@@ -18,6 +18,7 @@ from skywatch.history.archive.manifest import decode_manifest
 from skywatch.storage.log import Bus, Inbox
 
 MOST_CHUNKS: Final = 8  # asked of one archiver at once
+LONGEST_SILENCE_S: Final = 60.0  # of an archiver that may be only busy, or restarting
 
 _CHUNK_BYTES: Final = 1 << 20  # every release must agree, since a shorter chunk ends a file
 _ASK_S: Final = 2.0
@@ -67,7 +68,7 @@ class Remote:
         self._window = 1.0
         self._asked = self._files = 0
         self._answered = asyncio.Event()
-        self._failed_at = -math.inf
+        self._failed_at, self._silent_since = -math.inf, math.inf
 
     @property
     def failed_lately(self) -> bool:
@@ -84,6 +85,10 @@ class Remote:
     def has_just_lacked(self, segment: str) -> bool:
         return not self._gave.get(segment, True)
 
+    def may_yet_give(self, segment: str) -> bool:
+        is_gone = _now() > self._silent_since + LONGEST_SILENCE_S
+        return self.failed_lately and not is_gone and not self.has_just_lacked(segment)
+
     async def has(self, segment: Segment) -> bool:
         """By its manifest alone."""
         try:
@@ -99,14 +104,16 @@ class Remote:
         except TimeoutError:
             return False
 
-    async def read(self, segment: str, file: str) -> bytes:
+    async def read(self, segment: str, file: str, *, slowly: bool = False) -> bytes:
         """Empty if it cannot be had."""
         chunks: list[bytes] = []
         self._files += 1
         try:
             while not chunks or len(chunks[-1]) == _CHUNK_BYTES:
                 await self._wait_for_room()
-                chunks.append(await self._ask(_Request(segment, file, len(chunks) * _CHUNK_BYTES)))
+                request = _Request(segment, file, len(chunks) * _CHUNK_BYTES)
+                chunks.append(await self._ask(request, _CHUNK_S if chunks or slowly else _ASK_S))
+                self._silent_since = math.inf
         except TimeoutError:
             return b""
         finally:
@@ -124,14 +131,14 @@ class Remote:
             if self._failed_at > failed_at:  # or each would wait out a dead archiver in turn
                 raise TimeoutError
 
-    async def _ask(self, request: _Request) -> bytes:
+    async def _ask(self, request: _Request, wait_s: float) -> bytes:
         subject, data = _subject(self._spec.name), msgspec.msgpack.encode(request)
-        began, wait_s = _now(), _CHUNK_S if request.offset else _ASK_S
+        began = _now()
         self._asked += 1
         try:
             return await self._bus.request(subject, data, wait_s, at=self._spec.machine)
         except TimeoutError:
-            self._failed_at = _now()
+            self._failed_at, self._silent_since = _now(), min(self._silent_since, began)
             raise
         finally:
             step = 1 / self._window if _now() - began < self._patience_s else -0.5

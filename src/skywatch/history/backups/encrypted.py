@@ -7,6 +7,7 @@ shelf underneath finishes, checks and replaces them as it does any segment.
 from skywatch.base.errors import InputError
 from skywatch.cluster.backups.cipher import Cipher
 from skywatch.history.archive.catalogue import Segment
+from skywatch.history.archive.folder import MANIFEST
 from skywatch.history.archive.manifest import (
     ENCRYPTED_MANIFEST,
     File,
@@ -46,6 +47,7 @@ class EncryptedShelf:
         return decode_manifest(plain)
 
     def read(self, name: str, file: str) -> bytes:
+        file = ENCRYPTED_MANIFEST if file == MANIFEST else file
         return self._cipher.decrypt(f"{name}/{file}", self._shelf.read(name, file)) or b""
 
     def draft(self, name: str) -> Arrival:

@@ -7,9 +7,10 @@ end, so nothing that those ends need had been trimmed.
 
 import asyncio
 import contextlib
+from itertools import groupby
 from typing import Final
 
-from skywatch.base.errors import InputError, SkywatchError
+from skywatch.base.errors import FormatError, InputError, SkywatchError
 from skywatch.cluster import logs
 from skywatch.cluster.access import majority_answers
 from skywatch.cluster.backups.folder import ENCRYPTED_FORMAT, FORMAT, SavedLogs
@@ -17,7 +18,10 @@ from skywatch.cluster.backups.sealing import Rewrite, blanked, sealing, unlock
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import reading
-from skywatch.history.archive.shelf import Shelf
+from skywatch.history.archive.catalogue import Segment
+from skywatch.history.archive.folder import MANIFEST
+from skywatch.history.archive.manifest import decode_manifest
+from skywatch.history.archive.shelf import Shelf, put
 from skywatch.history.archive.sources import Sources, Unavailable
 from skywatch.history.archive.tables.entries import Row
 from skywatch.history.backups.encrypted import require_plain
@@ -54,7 +58,7 @@ async def copy_cluster(
         else:
             raise SkywatchError("the logs are trimmed faster than they can be copied")
         saved.rewrite_registry(seal)  # an earlier release left them open
-        sources = Sources.of_cluster(config, store, registry)
+        sources = Sources.of_cluster(config, store, registry, insists=True)
         archive = backup.archive(config.layout.cluster_id, saved.cipher)
         for listed in listed_in(saved):
             await _copy_segment(sources, archive, listed, spans, backup.recheck)
@@ -70,13 +74,17 @@ async def _copy_logs(
     """Each log's entries. None if a log appeared meanwhile. Raises Trimmed if overtaken."""
     async with majority_answers(config):
         names = plain, ledgers = await store.names()
-        every: list[Log | Ledger] = [await store.log(name) for name in plain]
-        every += [await store.ledger(name) for name in ledgers]
-        every.sort(key=lambda log: logs.upstream_rank(log.name))
-        firsts = await asyncio.gather(*(log.first() for log in every))
-        spans = {
-            log.name: range(n, await log.last() + 1) for log, n in zip(every, firsts, strict=True)
-        }
+        every: list[Log | Ledger] = [*await asyncio.gather(*map(store.log, plain))]
+        every += await asyncio.gather(*map(store.ledger, ledgers))
+        every.sort(key=_rank)
+        firsts = dict(zip(every, await asyncio.gather(*(x.first() for x in every)), strict=True))
+    spans: dict[str, range] = {}
+    for _, group in groupby(every, _rank):
+        peers = [*group]
+        async with majority_answers(config):  # for each rank, since each takes many round trips
+            lasts = await asyncio.gather(*(log.last() for log in peers))
+        spans |= {log.name: range(firsts[log], n + 1) for log, n in zip(peers, lasts, strict=True)}
+    async with majority_answers(config):
         if await store.names() != names:
             return None
     for log in reversed(every):
@@ -93,6 +101,10 @@ async def _copy_logs(
                 data = seal(entry.data) if log.name == logs.REGISTRY else entry.data
                 saved.add(log.name, entry.number, data)
     return spans
+
+
+def _rank(log: Log | Ledger) -> tuple[int, int]:
+    return logs.upstream_rank(log.name)
 
 
 async def _is_one_history(saved: SavedLogs, log: Log | Ledger, span: range) -> bool:
@@ -126,11 +138,28 @@ async def _copy_segment(
         if listed.can_be_left(spans):
             return
         if is_damaged:
+            with contextlib.suppress(FormatError, Unavailable):
+                await _mend_files(sources, archive, listed.segment)
+                return
             raise SkywatchError(
                 f"the backup's copy of segment {name} is damaged, and no archiver within reach has "
                 "it whole. If the retention has thinned it, back up to a new folder"
             ) from error
         raise SkywatchError(f"{error}. If it is lost, see `skywatch give-up --help`") from error
+
+
+async def _mend_files(sources: Sources, archive: Shelf, segment: Segment) -> None:
+    """By the backup's own manifest, so it keeps whatever the cluster's thinned copy lacks."""
+    name, fetched = archive.name_of(segment), {}
+    manifest = decode_manifest(await asyncio.to_thread(archive.read, name, MANIFEST))
+    if not manifest.fits(segment.ends):
+        raise FormatError(f"{name} is another history's segment")
+    for file in manifest.files:
+        if not file.matches(await asyncio.to_thread(archive.read, name, file.name)):
+            fetched[file.name] = await sources.file(segment, file)
+    await asyncio.to_thread(
+        put, archive, name, manifest, lambda file: fetched.get(file) or archive.read(name, file)
+    )
 
 
 def _keep_what_was_held(
