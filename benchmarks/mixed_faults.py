@@ -2,6 +2,7 @@
 
 python -m benchmarks.mixed_faults 1 600                  totals, and the seeds of each breach
 python -m benchmarks.mixed_faults 1 40 --calm            the same skies with no fault
+python -m benchmarks.mixed_faults 1 40 --even            always a busy sky, and feeds that flow
 python -m benchmarks.mixed_faults 7 7 --show order       the rows of one kind, or of any SQL
 
 Exits 1 if any promise is broken.
@@ -13,7 +14,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from tests.core.engine.mixtures import COSTS, GAINS, WRONG, calm, count, draw, run
+from tests.core.engine.mixtures import COSTS, GAINS, WRONG, calm, count, draw, harsh, run
 
 QUERIES = WRONG | COSTS | GAINS
 COUNTERS = "sound", "stepping", "some missing", "missing"
@@ -47,12 +48,14 @@ def main():
     )
     parser.add_argument("first", type=int)
     parser.add_argument("last", type=int)
-    parser.add_argument("--calm", action="store_true")
+    parser.set_defaults(draw=harsh)
+    parser.add_argument("--calm", action="store_const", const=calm, dest="draw")
+    parser.add_argument("--even", action="store_const", const=draw, dest="draw")
     parser.add_argument("--counters", nargs="+", choices=COUNTERS, default=COUNTERS)
     parser.add_argument("--show", nargs="+", metavar="KIND")
     parser.add_argument("--workers", type=int, default=min(len(os.sched_getaffinity(0)), 8))
     options = parser.parse_args()
-    drawn = map(calm if options.calm else draw, range(options.first, options.last + 1))
+    drawn = map(options.draw, range(options.first, options.last + 1))
     mixtures = [each for each in drawn if counters_of(each) in options.counters]
     if options.show:
         for mixture in mixtures:

@@ -21,7 +21,7 @@ from skywatch.testbed.simulator.scenario import JUMPS, SCENARIOS, Attack, Spoof
 from skywatch.testbed.simulator.simulation import START
 from tests.core.engine.failures import as_tables
 from tests.core.engine.test_promises import BREACHES
-from tests.core.engine.worlds import World, looping, repeating, table
+from tests.core.engine.worlds import World, looping, repeating, replaying, table
 
 SKY = replace(
     SCENARIOS["mixed"],
@@ -64,6 +64,11 @@ class Mixture(NamedTuple):
     cut: bool  # one node's log is out of reach for a while
     failover: bool  # of the calibrator and of the scorer
     step_share: float = 0.0  # of the counters, which step back at once and alike
+    aircraft: int = SKY.aircraft
+    copies: float = SKY.copies
+    lap: int = 0  # of messages, which half the aircraft replay if their claims are "replaying"
+    flush_share: float = 0.0  # of the feeders, which send only every 0.3 to 1.5 s
+    stalls_per_minute: float = 0.0  # of each feeder, for 1 to 3 s
 
 
 def draw(seed):
@@ -86,6 +91,20 @@ def draw(seed):
     )
 
 
+def harsh(seed):
+    """The seed's faults in a sky that may be empty or thinly heard, on feeds that are uneven."""
+    random, mixture = np.random.default_rng([seed, 44]), draw(seed)
+    return mixture._replace(
+        lag=mixture.lag if random.random() < 0.6 else "none",
+        claims=str(random.choice([mixture.claims, "frozen", "replaying"], p=[0.5, 0.25, 0.25])),
+        aircraft=int(random.choice([1, 3, 12, 50, 50])),
+        copies=round(1.5 * 10 ** random.random(), 1),
+        lap=int(random.integers(20, 101)),
+        flush_share=round(random.random(), 2),
+        stalls_per_minute=round(random.uniform(0, 2), 1),
+    )
+
+
 def calm(seed):
     """The seed's sky with no fault."""
     return Mixture(seed, "none", 1.0, np.inf, 0.0, "sound", draw(seed).claims, False, False)
@@ -93,16 +112,19 @@ def calm(seed):
 
 def world_of(mixture):
     sky = replace(SKY, seed=mixture.seed, world_seed=mixture.seed)
+    sky = replace(sky, aircraft=mixture.aircraft, copies=mixture.copies)
     if mixture.clocks == "stepping":
         sky = replace(sky, faults_per_hour=60)
     if mixture.claims == "frozen":
         sky = replace(sky, slow_fixes=0.3, attacks=(Attack(Spoof.FROZEN),))
-    if mixture.claims == "looping":  # `repeating` needs bytes that were sent once
+    if mixture.claims in ("looping", "replaying"):  # they need bytes that were sent once
         sky = replace(sky, slow_fixes=0, attacks=JUMPS, mishaps_per_hour=0)
     world = World(sky)
     if mixture.claims == "looping":
         honest = world.messages["body"].copy()
         repeating(world, looping).messages["error_m"][world.messages["body"] != honest] = np.inf
+    if mixture.claims == "replaying":
+        replaying(world, mixture.lap)
     if mixture.step_share:
         step_together(world.frames, mixture)
     every = {"missing": 1, "some missing": 3}.get(mixture.clocks)
@@ -123,6 +145,18 @@ def step_together(frames, mixture):
             frames["clock"][after] -= counts
 
 
+def unevenly(times, mixture, receiver):
+    """When a feeder sends the frames that it has at these times."""
+    random = np.random.default_rng([mixture.seed, 45, receiver])
+    if random.random() < mixture.flush_share:
+        flush_s, since = random.uniform(0.3, 1.5), START - random.uniform(0, 1.5)
+        times = since + flush_s * np.ceil((times - since) / flush_s)
+    count = random.poisson(mixture.stalls_per_minute * SKY.duration_s / 60)
+    for since in START + random.uniform(0, SKY.duration_s, count):
+        times = np.where(times > since, np.maximum(times, since + random.uniform(1, 3)), times)
+    return times
+
+
 def lines(world, mixture):
     """The frames as they arrive, with the number and the node of each one's connection."""
     random, parts = np.random.default_rng([mixture.seed, 42]), []
@@ -130,6 +164,7 @@ def lines(world, mixture):
     for receiver in np.unique(world.frames["receiver"]):
         delays_s = groups[receiver % len(groups)] * (random.random() >= mixture.prompt_share)
         frames = world.frames[world.frames["receiver"] == receiver]
+        frames["server_time"] = unevenly(frames["server_time"], mixture, receiver)
         arrivals = START + np.maximum.accumulate(SECONDS + delays_s)
         frames["server_time"] = np.interp(frames["server_time"] - START, SECONDS, arrivals)
         for path in range(1 + (random.random() < mixture.second_paths)):
@@ -293,6 +328,13 @@ WRONG = {
     "second seq": "from counts where numbered > sent and (sent = 1 or not counterless)",
     "spare": f"from counts where judged > if({AMBIGUOUS}, copies, sent)",
     "2 s unjudged": "from silent where not unshown",
+    "silence": """
+        with prompt as (
+            select distinct h.bytes[3:8] as aircraft, s.time as sent
+            from heard h asof join sent s on h.bytes = s.bytes and unlagged >= s.time
+            where given < s.time + 2
+        )
+        from prompt p anti join verdicts v on p.aircraft = v.aircraft and abs(time - sent) <= 2""",
     "order": """
         select distinct a.id from paired a join paired b using (aircraft)
         where a.seq > b.seq and b.sent > a.sent and b.seen >= a.seen + 0.1""",
