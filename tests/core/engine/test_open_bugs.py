@@ -7,7 +7,6 @@ from skywatch.base.records import join
 from skywatch.core.intake.records import empty_batch
 from tests.core.engine.failures import as_tables
 from tests.core.engine.mixtures import WRONG, batches_of, count, draw, outcomes_of, world_of
-from tests.core.engine.test_recurrence import heard_again, looping
 from tests.core.engine.test_sick_clocks import assert_inside
 from tests.core.engine.test_time_basis import queued, told
 from tests.core.engine.test_tracks import ALL_DIRECT
@@ -15,11 +14,6 @@ from tests.core.engine.test_tracks import ALL_DIRECT
 
 def is_open(bug):
     return pytest.mark.xfail(reason=bug, strict=True, raises=AssertionError)
-
-
-@is_open("wobbling-repeats-unjudged")
-def test_with_no_counters_a_first_lap_that_only_a_new_hearer_brings_gets_a_verdict():
-    assert len(heard_again(looping, 3, sent_s=13).run()) == 21
 
 
 @is_open("mixed-faults-remain")

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skywatch.core.model.radios import RadioState
-from tests.core.engine.stage import T0, Stage, bodies, cruise, first, kinds
+from tests.core.engine.stage import T0, Stage, bodies, cruise, first, kinds, late
 from tests.core.engine.test_repeats import assert_alike, judged, without_counters
 
 CROWD, LIARS = range(6), [6, 7]
@@ -143,7 +143,7 @@ def test_a_crowd_whose_counters_have_zeros_is_judged_though_a_feeder_has_sent_it
 
 
 def test_a_feeder_that_is_ahead_of_a_crowd_with_no_counters_gets_no_second_seq_and_no_alert():
-    """A limit: a prompt feeder among slow ones sends the same, and then the crowd adds nothing."""
+    """A prompt feeder among slow ones sends the same. Late verdicts fill the silence after it."""
     guessed = Stage().fly(0, 30, by=CROWD, clocked=False)
     guessed.fly(10, 30, by=[7], late_s=-6.2, clocked=False)
     slow = Stage()
@@ -152,7 +152,11 @@ def test_a_feeder_that_is_ahead_of_a_crowd_with_no_counters_gets_no_second_seq_a
         slow.send(t - 6.2, cruise(t), cruise(t), CROWD, late_s=6.2, **how)
         slow.send(t - 6.2, cruise(t), cruise(t), [7] * int(t >= 10), **how)
     assert_alike(without_counters(guessed), without_counters(slow))
-    assert set(judged(guessed.run()).values()) == {1} and not guessed.incidents
+    verdicts = guessed.run()
+    assert set(judged(first(verdicts)).values()) == {1} and not guessed.incidents
+    times = [verdict["time"] - T0 for verdict in late(verdicts) if verdict["time"] > T0 + 23.5]
+    assert times == pytest.approx([25, 27, 29], abs=0.1)
+    assert sum(judged(verdicts).values()) == 60 + len(times)
 
 
 @pytest.mark.parametrize("aside", [True, False], ids=["set aside", "off the track"])

@@ -78,15 +78,15 @@ def heard_again(path, first_s, sent_s):
     return without_counters(stage)
 
 
-@pytest.mark.parametrize(("path", "sent_s", "more"), [(looping, 3, 0), (wobbling_once, 7, 1)])
-def test_with_no_counters_a_first_repeat_that_only_a_new_hearer_brings_is_judged_in_a_hover(
-    path, sent_s, more
+@pytest.mark.parametrize(("path", "sent_s"), [(looping, 3), (wobbling_once, 7)])
+def test_with_no_counters_a_first_repeat_that_only_a_new_hearer_brings_gets_a_late_verdict(
+    path, sent_s
 ):
-    """Its slow copy of the first sending is the same. Unless it hovers, that is far likelier."""
+    """Its slow copy of the first sending is the same, and the late verdict is lawful for both."""
     slow, again = heard_again(path, sent_s, sent_s), heard_again(path, sent_s, 13)
     assert_alike(slow, again)
     verdicts = again.run()
-    assert judged(verdicts) == Counter(again.frames[: 20 + more]) and not again.incidents
+    assert judged(verdicts) == Counter(again.frames) and not again.incidents
     assert judged(first(verdicts)) == Counter(again.frames[:20])
 
 

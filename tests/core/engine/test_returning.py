@@ -27,6 +27,15 @@ def behind(stage, start_s, end_s, by, **how):
     return stage
 
 
+def assert_judged_once(verdicts, clocked):
+    """With no counter it may be a replay, so a late verdict ends each silence of 2 s."""
+    seen, last_time = set(), 0.0
+    for verdict in verdicts:
+        if verdict["frame"] in seen and not verdict["revision"]:
+            assert not clocked and verdict["seq"] is None and verdict["time"] > last_time + 1.7
+        seen, last_time = seen | {verdict["frame"]}, max(last_time, verdict["time"])
+
+
 def test_a_second_lap_is_judged_though_other_receivers_heard_the_aircraft_last():
     stage = Stage().fly(0, 27, circling, circling, by=range(4))
     stage.fly(27, 30, circling, circling, by=[5, 6])
@@ -113,7 +122,7 @@ def test_feeds_that_are_steadily_behind_give_no_second_verdict(start_s, slow, sp
     stage.fly(30.5, 40, by=range(3), clocked=clocked)
     stage.model.clocks["island"][slow], stage.model.radios["delay_spread_s"][slow] = 0, spread_s
     behind(stage, start_s, 40, slow, clocked=clocked)
-    assert set(judged((stage if clocked else without_counters(stage)).run()).values()) == {1}
+    assert_judged_once((stage if clocked else without_counters(stage)).run(), clocked)
 
 
 def test_slow_feeds_whose_calibrated_clocks_show_their_delay_give_no_second_verdict():
@@ -139,8 +148,9 @@ def test_slow_feeds_that_come_only_once_the_others_have_lost_it_add_no_verdict(c
     stage.fly(30.5, 40, by=range(3), clocked=clocked)
     stage.model.clocks["island"][slow] = 0
     behind(stage, 25, 40, slow, clocked=clocked)
-    counts = judged((stage if clocked else without_counters(stage)).run())
-    assert counts == Counter(set(stage.frames)) and not stage.incidents
+    verdicts = (stage if clocked else without_counters(stage)).run()
+    assert_judged_once(verdicts, clocked)
+    assert set(judged(verdicts)) == set(stage.frames) and not stage.incidents
 
 
 @pytest.mark.parametrize("clocked", [True, False])
@@ -156,7 +166,7 @@ def test_feeds_that_are_behind_with_other_aircraft_give_no_second_verdict(clocke
     ticks = (stage if clocked else without_counters(stage)).batches()
     verdicts = verdict_table(*(pipeline.judge(batch, now) for now, batch in ticks)).to_pylist()
     own = [verdict for verdict in verdicts if verdict["aircraft"] == f"{HEAD & 0xFFFFFF:06x}"]
-    assert set(judged(own).values()) == {1}
+    assert_judged_once(own, clocked)
 
 
 def test_a_loop_is_judged_though_its_hearers_are_behind_by_less_than_a_lap():
@@ -210,10 +220,7 @@ def test_so_it_does_in_a_backlog_that_nothing_dates():
     assert judged(stage.run()) == Counter(stage.frames)
 
 
-UNPROVEN = pytest.mark.xfail(reason="stalled-laps-unjudged", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("borne_until", [T0 + 48, pytest.param(0, marks=UNPROVEN)])
+@pytest.mark.parametrize("borne_until", [T0 + 48, 0])
 def test_so_it_does_if_that_receiver_missed_the_last_numbered_message(borne_until):
     stage = Stage().fly(0, 50).fly(50, 100, by=range(1, 8))
     for t in np.arange(0, 5, 0.5):

@@ -14,7 +14,7 @@ from skywatch.core.engine import invariants
 from skywatch.core.engine import snapshot as snapshots
 from skywatch.core.engine.backlogs import NO_REVIEW, Backlogs, Review, take_findings
 from skywatch.core.engine.episodes import Episodes
-from skywatch.core.engine.judging.context import Tick, new_output, new_work
+from skywatch.core.engine.judging.context import Tick, Work, new_output, new_work
 from skywatch.core.engine.judging.fingerprint.crowd import crowd_of
 from skywatch.core.engine.judging.fingerprint.panel import new_scratch
 from skywatch.core.engine.judging.listening import Listening
@@ -208,7 +208,7 @@ class Engine:
         if not (count := len(receptions)):
             return
         roster, done = self._roster, 0
-        while (done := group(roster.sky, receptions, slots, done, tick, self._work)) < count:
+        while (done := group(roster.sky, receptions, slots, done, tick, self._fit_work())) < count:
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
             if roster.sky.spare_memos[0] < MOST_AT_ONCE:
                 roster.sweep_memos(roster.sky.aging[0])
@@ -217,7 +217,7 @@ class Engine:
     def _visit(self, due: Array, tick: Tick) -> None:
         sky, out = self._roster.sky, self._out
         next_seqs = sky.aircraft["next_seq"][due]
-        gone = visit(sky, due, tick, self._work, out)
+        gone = visit(sky, due, tick, self._fit_work(), out)
         self.broken_ticks += not invariants.check(sky, due, next_seqs, out, tick.issued)
         if gone:
             self._roster.release_gone()
@@ -234,8 +234,12 @@ class Engine:
         sizes = len(sky.due), len(sky.messages), len(sky.copies)
         if sizes != (len(self._out.lost), len(self._out.prompt), len(self._out.prompt_copies)):
             self._out = new_output(*sizes)
-            self._work = new_work(len(sky.messages))
         self._out.counts[0] = 0
+
+    def _fit_work(self) -> Work:
+        if len(self._work.line) != len(self._roster.sky.messages):
+            self._work = new_work(len(self._roster.sky.messages))
+        return self._work
 
     def _collect(self, model: Model, issued: float, copies: Array) -> tuple[Outcome, Training]:
         verdicts, receptions, lost, changes, *samples, tallies, outvoted = (

@@ -26,9 +26,17 @@ from skywatch.core.engine.sequencing import (
     triage,
 )
 from skywatch.core.engine.sequencing.history import chains
-from skywatch.core.engine.sequencing.identity import attribution, hearers
+from skywatch.core.engine.sequencing.identity import attribution, hearers, paces
 from skywatch.core.engine.sequencing.position import tracks as tracking
-from skywatch.core.engine.sequencing.records import GONE, NONE, SETTLE_S, Message, Role, bit_of
+from skywatch.core.engine.sequencing.records import (
+    FEW_OPEN,
+    GONE,
+    NONE,
+    SETTLE_S,
+    Message,
+    Role,
+    bit_of,
+)
 
 _LINGER_S = 0.6  # settling may wait this long for the next message's visit, to save one of its own
 
@@ -50,12 +58,15 @@ def visit(sky: Sky, slots: Array, tick: Tick, work: Work, out: Output) -> int:
 def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
     """Returns when the aircraft is next due."""
     messages, line = sky.messages, work.line[: sky.aircraft[slot].open]
-    triage.line_up(sky.aircraft[slot], messages, line)
-    count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick, work)
+    triage.line_up(sky.aircraft[slot], messages, line, work.open)
+    unseen_overdue_at = triage.overdue_beyond_view(messages, line)
+    first, count, waiting, overdue_at = triage.sort_out(sky, slot, line, 0, tick, work)
     all_in_line = count == len(line)
     while True:
         # In the order of their deadlines, so that a backlog is treated as live traffic would be.
-        open_ = work.open[:count]
+        open_, view = work.open[:count], line[first : first + triage.SPAN]
+        if first + triage.SPAN < len(line):
+            overdue_at = min(overdue_at, unseen_overdue_at)
         index = ordering.next_in_order(sky, open_) if waiting else NONE
         place = ordering.next_to_settle(messages, open_)
         settle_at = math.inf if place == NONE else ordering.settles_at(messages[open_[place]])
@@ -64,12 +75,15 @@ def _visit(sky: Sky, slot: int, tick: Tick, work: Work, out: Output) -> float:
             message = messages[index]
             judge_at = 0.0 if message.placed else ordering.ready_at(sky, slot, message, open_)
             judge_at = min(judge_at, overdue_at)
-        if judge_at <= tick.now and not _settles_first(messages, open_, place, index):
-            judge_at = _judge_if_next(sky, slot, line, index, count, tick, work, out)
+        crowded = count - waiting > FEW_OPEN  # each step looks at all that are still to settle
+        if judge_at <= tick.now and not (crowded or _settles_first(messages, open_, place, index)):
+            judge_at = _judge_if_next(sky, slot, view, index, count, tick, work, out)
             if judge_at <= tick.now:
                 waiting -= 1
                 if count < len(line) or waiting:
-                    count, waiting, overdue_at = triage.sort_out(sky, slot, line, tick, work)
+                    first, count, waiting, overdue_at = triage.sort_out(
+                        sky, slot, line, first, tick, work
+                    )
                     all_in_line = False
                 continue
         elif judge_at <= tick.now:
@@ -167,6 +181,7 @@ def _close(sky: Sky, aircraft: Aircraft, line: Array) -> None:
         message = sky.messages[index]
         if message.role == Role.CLOSED.value:
             hearers.remember(aircraft, message, sky.copies)
+            paces.remember(aircraft, message, sky.copies)
             pools.give_message(sky, index)
         else:
             if message.older != newest:  # a line that is only read need not be written back

@@ -114,7 +114,7 @@ def _owe_unchecked(sky: Sky, aircraft: Aircraft, now: float, work: Work) -> None
     arrears, since = aircraft.arrears, max(aircraft.arrears.since, now - OLDEST_S)
     if not (arrears.crowded_since or aircraft.late_verdicts):  # no copy is from before its crowd
         since = max(since, arrears.crowded_until)
-    first = chains.read_numbered(sky.pages, aircraft, since, work.cursor, work.entries)
+    first = chains.read_numbered(sky.pages, aircraft, since, arrears.until, work)
     for entry in work.entries[first:]:
         crowded = arrears.crowded_since <= entry.time <= arrears.crowded_until
         if since < entry.time < arrears.until and (crowded or _is_fine(entry)):

@@ -27,7 +27,7 @@ from skywatch.core.engine.samples import (
     Sample,
     SampledCopy,
 )
-from skywatch.core.engine.sequencing.context import BLOCK, Feed
+from skywatch.core.engine.sequencing.context import BLOCK, Feed, Filing
 from skywatch.core.engine.sequencing.history.chains import MOST_ENTRIES
 from skywatch.core.engine.sequencing.history.pages import CURSOR, ENTRY, Cursor, Entry
 from skywatch.core.engine.sequencing.records import MAX_COPIES
@@ -65,6 +65,9 @@ WALKS: Final = 16
 class Work(NamedTuple):
     line: Array  # the visited aircraft's open messages, oldest first
     open: Array  # those of them that are neither late nor contested
+    buckets: Array  # see `filing`, for these three
+    links: Array
+    filing: Rows[Filing]
     cursor: Rows[Cursor]  # for reading history
     entries: Rows[Entry]
     cursors: Array
@@ -82,6 +85,9 @@ def new_work(messages: int) -> Work:
     return Work(
         np.zeros(messages, np.int32),
         np.zeros(messages, np.int32),
+        np.zeros(messages, np.int32),
+        np.zeros(messages, np.int32),
+        np.zeros(1, dtype_of(Filing)),
         np.zeros(1, CURSOR),
         np.zeros(MOST_ENTRIES, ENTRY),
         np.zeros(3 * BLOCK, np.int64),

@@ -29,7 +29,7 @@ def begin(
     counts = out.counts[0]
     verdict = out.verdicts[counts.verdicts]
     counts.verdicts += 1
-    verdict.time = message.claim.time if message.timed else message.first_seen
+    verdict.time = min(message.claim.time if message.timed else math.inf, message.first_seen)
     verdict.time_basis = TimeBasis.SENT.value if message.timed else TimeBasis.ARRIVED.value
     verdict.lat, verdict.lon = message.claim.lat, message.claim.lon
     verdict.head, verdict.body = message.head, message.body

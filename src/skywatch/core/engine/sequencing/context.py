@@ -97,6 +97,14 @@ def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, first_rows: Array) ->
         feed.doubted = radio.doubted_until > 0.0 or radio.young > YOUNG_ROUNDS
 
 
+class Filing(Row):
+    """Whose open messages `Work.buckets` holds, up to which, and in how many buckets."""
+
+    address: Int32
+    newest: Int32
+    size: Int32
+
+
 class Tick(Protocol):
     """The part of judging's `Tick` that sequencing reads."""
 
@@ -116,7 +124,15 @@ class Work(Protocol):
     """The part of judging's `Work` that sequencing uses."""
 
     @property
+    def line(self) -> Array: ...
+    @property
     def open(self) -> Array: ...
+    @property
+    def buckets(self) -> Array: ...
+    @property
+    def links(self) -> Array: ...
+    @property
+    def filing(self) -> Rows[Filing]: ...
     @property
     def cursor(self) -> Rows[Cursor]: ...
     @property

@@ -16,6 +16,7 @@ from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
 from skywatch.core.engine.sequencing.records import (
     MAX_COPIES,
     NONE,
+    SLOWEST_COPY_S,
     UNKNOWN_AGE_S,
     Aircraft,
     Footing,
@@ -42,7 +43,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
 
     They are in order of slot, and each aircraft's in order of arrival.
     """
-    feeds, warmed = tick.feeds, first
+    feeds, warmed, work.filing[0].address = tick.feeds, first, NONE
     for row in range(first, len(receptions)):
         if not pools.has_room(sky):
             return row
@@ -63,17 +64,19 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
         sent, spread_s = dating.sent_at(reception, feeds)
         arrival, aircraft = dating.Arrival(reception, sent, spread_s), sky.aircraft[slots[row]]
         footing = Footing.ZEROED.value if dating.is_zeroed(arrival, feeds) else footing
+        aircraft.counted_at = tick.now if reception.clock else aircraft.counted_at
         if _was_heard_sooner(aircraft, arrival):
             aircraft.last_heard = max(reception.server_time, aircraft.late_heard)
             sky.due[slots[row]] = 0.0
-        index, own = plain_match(aircraft, sky, arrival, tick)
+        index, own = plain_match(aircraft, sky, arrival, tick, work)
         if own != NONE or reception.flags >= TURN:
             _note_level(sky, aircraft.newest if index == NONE else index, reception, feeds)
         if index == NONE:
             index = match(aircraft, sky, arrival, tick, work)
+        if index == SURPLUS or sky.messages[index].registered:
+            _put_off_lost(aircraft, reception, repeats.may_be_from(arrival, feeds))
         if index == SURPLUS:
-            if tick.now < aircraft.registered_until:
-                _note_further_copy(aircraft, arrival, aircraft.last_time)
+            _note_further_copy(aircraft, arrival, aircraft.last_time)
             continue
         message, held = sky.messages[index], own != NONE
         if message.count:
@@ -91,9 +94,9 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
                 measured = abs(reception.lag_s - lag_s) < SAME_S
                 proofs.take_in(message, copy, feeds[reception.receiver], sent, measured)
                 precedence.take_in(message, copy, feeds[reception.receiver])
+        message.first_seen = min(message.first_seen, reception.server_time)
         if not message.judged and message.role != Role.ANSWERED.value:
             time = message.claim.time
-            message.first_seen = min(message.first_seen, reception.server_time)
             message.prompt |= not flags & BACKLOG
             message.footing = max(message.footing, footing * (not flags & HEARSAY))
             if not message.placed:
@@ -103,7 +106,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
                 sky.due[slots[row]] = 0.0
         if message.registered:
             register = registers.register_of(sky, reception, tick.now)
-            repeats.prove(register, aircraft, message, tick.now)
+            repeats.prove(register, aircraft, sky, message, arrival, tick)
             sky.due[slots[row]] = 0.0
     return len(receptions)
 
@@ -164,6 +167,13 @@ def _note_further_copy(aircraft: Aircraft, arrival: dating.Arrival, time: float)
     """Of a message sent at `time`. If it seems later, it may be of a repeat that nothing shows."""
     if arrival.sent > time + SAME_S and arrival.spread_s < UNKNOWN_AGE_S:
         aircraft.last_copied = max(aircraft.last_copied, arrival.reception.server_time)
+
+
+@inner
+def _put_off_lost(aircraft: Aircraft, reception: Record, time: float) -> None:
+    """For a copy of old bytes. Whatever is believed of it, the aircraft may still be sending."""
+    if time > aircraft.last_time + SLOWEST_COPY_S and not reception.flags & BACKLOG:
+        aircraft.last_heard = max(aircraft.last_heard, time)
 
 
 @inner

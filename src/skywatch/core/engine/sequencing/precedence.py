@@ -23,6 +23,7 @@ from skywatch.core.engine.sequencing import proofs
 from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed, Sky
 from skywatch.core.engine.sequencing.records import (
     ADRIFT_S,
+    FEW_OPEN,
     LONGEST_BATCH_S,
     NONE,
     SETTLE_S,
@@ -150,7 +151,7 @@ def follows_last(aircraft: Aircraft, message: Message, order: int, sky: Sky) -> 
     if order < 0 or _is_sure(aircraft, message, order):
         return order > 0
     lasts, index = aircraft.last_copies[: aircraft.last_count], aircraft.newest
-    while index != NONE:  # while that one is open, it gains copies
+    for _ in range(min(aircraft.open, FEW_OPEN)):  # while that one is open, it gains copies
         other = sky.messages[index]
         if other.judged and other.seq == aircraft.last_seq:
             lasts = sky.copies[other.copies : other.copies + min(other.count, _VOTERS)]

@@ -36,11 +36,15 @@ GONE: Final = -1.0
 
 MAX_COPIES: Final = 1024
 """Copies of one message that the engine looks at."""
+FEW_OPEN: Final = 64
+"""An aircraft's open messages are searched one by one, up to this many."""
 
 SETTLE_S: Final = 2.3
 """By this long after it was sent, a message has all the copies that count as evidence."""
 GATHERING_S: Final = 0.5
 """For the other copies of a message that came late."""
+SLOWEST_COPY_S: Final = 2.0
+"""With no fault."""
 LONGEST_BATCH_S: Final = 0.6
 """For which a decoder holds frames before it sends them."""
 NEXT_SENDING_S: Final = 0.5
@@ -101,6 +105,16 @@ class Vote(Row):
     receiver: Int32
 
 
+class Pace(Row):
+    """When a hearer's counter read zero, by the numbered messages of these whole seconds."""
+
+    zero: Float64  # NaN if it has none
+    since: UInt32
+    until: UInt32
+    receiver: Int32
+    connection: UInt16
+
+
 class Message(Row):
     """A search of the open messages needs only the first line, which ends with `claim.time`.
 
@@ -158,6 +172,9 @@ class Message(Row):
     unbroken: bool
     young: bool  # its first copy came on a new connection
     sending: UInt32  # which of its register's sendings it is, from 1; or 0
+    filed: UInt16  # of a repeat: see `filing`
+    ranked: bool  # its time proves that all of its register's earlier sendings came before it
+    doubtful: bool  # nothing shows it but its aircraft's silence
     earliest: Float64  # its `since`, if that cannot be late: see `precedence.take_in`
 
 
@@ -232,8 +249,10 @@ class Aircraft(Row):
     last_issued: Float64
     last_heard: Float64
     last_copied: Float64  # when a further copy came that may have been of a repeat
+    counted_at: Float64  # when a copy with a counter last came
     latest_seen: Float64  # the greatest `first_seen` of any message with a seq
     last_judged: Float64  # the engine's time at its last verdict of any kind
+    judged_until: Float64  # the latest `time` that any of its verdicts gives
     last_seq: UInt32
     last_generation: UInt32
     crowd_at: Float64  # the engine's time when the crowd last heard it
@@ -270,6 +289,7 @@ class Aircraft(Row):
     marked_by: Seldom[Annotated[Rows[Float64], 6]]  # when each part of the ring was last filled
     forgotten_until: Seldom[Float64]  # marks from before then may have been overwritten
     marks: Seldom[Annotated[Rows[Int64], _MARKS]]  # a ring: see `hearers`
+    paces: Seldom[Annotated[Rows[Pace], 12]]
     adrift_at: Seldom[Float64]  # see `redating.note_numbered`, for these three
     behind_at: Seldom[Float64]
     steady_at: Seldom[Float64]

@@ -10,6 +10,7 @@ A role holds only until the verdict, since the next copy may date or bear out a 
 """
 
 import math
+from typing import Final
 
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
@@ -33,33 +34,94 @@ _WINDOW, _UNDATED_WINDOW = 16, 64
 # Messages sent this long after the first that is waiting are not compared with it. Otherwise each
 # new message could go first, and keep the others waiting for ever.
 _AHEAD_S = 2.5
+SPAN: Final = 256
+"""Of a longer line, only so many messages are in view at a time."""
+_RUN = 16
 _MISDATED_S = 10.0
 _SLACK_S, _LEAST_INTERVAL_S = 1.0, 0.4
 
 
 @inner
-def line_up(aircraft: Aircraft, messages: Rows[Message], line: Array) -> None:
+def line_up(aircraft: Aircraft, messages: Rows[Message], line: Array, spare: Array) -> None:
     """Put the open messages in `line`, by their times of sending, and then in order of arrival."""
     index = aircraft.newest
     for place in range(aircraft.open - 1, -1, -1):
         line[place], index = index, messages[index].older
     for end in range(1, aircraft.open):
         index, place = line[end], end
-        while place and messages[line[place - 1]].claim.time > messages[index].claim.time:
+        while place % _RUN and messages[line[place - 1]].claim.time > messages[index].claim.time:
             line[place] = line[place - 1]
             place -= 1
         line[place] = index
+    run = _RUN
+    while run < len(line):
+        for start in range(0, len(line) - run, 2 * run):
+            _merge(messages, line[start : start + 2 * run], run, spare)
+        run *= 2
 
 
 @inner
-def sort_out(sky: Sky, slot: int, line: Array, tick: Tick, work: Work) -> tuple[int, int, float]:
-    """Put the first messages in line into `work.open`.
+def _merge(messages: Rows[Message], line: Array, middle: int, spare: Array) -> None:
+    """Two runs that are each in order. Numba's own sorts allocate, which a kernel may not."""
+    if messages[line[middle - 1]].claim.time <= messages[line[middle]].claim.time:
+        return
+    for place in range(middle):
+        spare[place] = line[place]
+    place, right = 0, middle
+    for index in spare[:middle]:
+        while right < len(line) and messages[line[right]].claim.time < messages[index].claim.time:
+            line[place], place, right = line[right], place + 1, right + 1
+        line[place], place = index, place + 1
 
-    Returns their count, how many of them are waiting, and when the first of all will be overdue.
+
+@inner
+def overdue_beyond_view(messages: Rows[Message], line: Array) -> float:
+    """When the first of those that wait behind the first `SPAN` will be overdue."""
+    overdue_at = math.inf
+    for index in line[SPAN:]:
+        if messages[index].role <= Role.IN_LINE.value and not messages[index].placed:
+            overdue_at = min(overdue_at, ordering.overdue_at(messages[index]))
+    return overdue_at
+
+
+@inner
+def sort_out(
+    sky: Sky, slot: int, line: Array, first: int, tick: Tick, work: Work
+) -> tuple[int, int, int, float]:
+    """Put the first messages in line into `work.open`, and move the view on from `first` to them.
+
+    Returns where it now begins, their count, how many of them are waiting, and when the first in
+    view will be overdue.
     """
+    while True:
+        count, waiting, overdue_at = _sort_view(sky, slot, line, first, tick, work)
+        left = 0
+        if first + SPAN < len(line):
+            left = _put_others_first(sky.messages, line[first : first + SPAN])
+        first += left
+        if left < SPAN // 4:
+            return first, count, waiting, overdue_at
+
+
+@inner
+def _put_others_first(messages: Rows[Message], view: Array) -> int:
+    """Returns how many are not in line. Those that are, or may be, keep their order."""
+    left = len(view)
+    for place in range(len(view) - 1, -1, -1):
+        if messages[view[place]].role <= Role.IN_LINE.value:
+            left -= 1
+            view[place], view[left] = view[left], view[place]
+    return left
+
+
+@inner
+def _sort_view(
+    sky: Sky, slot: int, line: Array, first: int, tick: Tick, work: Work
+) -> tuple[int, int, float]:
     count = waiting = 0
     horizon = overdue_at = math.inf
-    for place, index in enumerate(line):
+    for place in range(first, min(first + SPAN, len(line))):
+        index = line[place]
         message = sky.messages[index]
         if message.role < Role.ANSWERED.value and not message.placed:
             full = waiting >= (_WINDOW if message.spread_s < UNKNOWN_AGE_S else _UNDATED_WINDOW)

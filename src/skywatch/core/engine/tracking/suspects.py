@@ -9,7 +9,7 @@ from skywatch.core.engine.judging.reasons import is_of_height
 from skywatch.core.engine.judging.records import Aircraft, Sky, Track
 from skywatch.core.engine.judging.timing import height
 from skywatch.core.engine.outcome import VerdictRow
-from skywatch.core.engine.sequencing.records import NONE
+from skywatch.core.engine.sequencing.records import FEW_OPEN, NONE
 from skywatch.core.engine.tracking import altitude, belief, gathering, pursuing
 from skywatch.core.engine.tracking.records import LOST_M, Pursuit, Tick
 from skywatch.core.intake.records import BACKLOG, HEARSAY
@@ -74,12 +74,13 @@ def reroute(verdict: VerdictRow, aircraft: Aircraft, sky: Sky) -> None:
 
 @inner
 def _open_message(verdict: VerdictRow, aircraft: Aircraft, sky: Sky) -> int:
+    """Or NONE, also if it is far down a flood."""
     index = aircraft.newest
-    while index != NONE and not (
-        sky.messages[index].judged and sky.messages[index].seq == verdict.seq
-    ):
+    for _ in range(min(aircraft.open, FEW_OPEN)):
+        if sky.messages[index].judged and sky.messages[index].seq == verdict.seq:
+            return index
         index = sky.messages[index].older
-    return index
+    return NONE
 
 
 @inner

@@ -12,7 +12,7 @@ from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.outcome import COARSEST_CLEAN_KM, Verdict, VerdictRow
 from skywatch.core.engine.sequencing import pools
-from skywatch.core.engine.sequencing.context import Sky
+from skywatch.core.engine.sequencing.context import Sky, Work
 from skywatch.core.engine.sequencing.history import pages as paging
 from skywatch.core.engine.sequencing.history.pages import Cursor, Entry, Page
 from skywatch.core.engine.sequencing.records import NONE, Aircraft
@@ -28,7 +28,10 @@ DOUBTFUL: Final = 2
 
 _MOST_PAGES: Final = 256  # room for several aircraft on one address
 _MOST_DOUBTFUL_PAGES: Final = 24  # one aircraft's ten minutes, twice over
-MOST_ENTRIES: Final = _MOST_PAGES * paging.MOST_ENTRIES
+_USUAL_PAGES: Final = 12
+_MOST_READ: Final = 4096  # one aircraft's half hour
+_FEWEST_READ, _READ_PER_S = 400, 8.0  # more are of many aircraft, and show no path
+MOST_ENTRIES: Final = _MOST_READ + paging.MOST_ENTRIES
 
 # An entry's `standing`. Each one from CLEAN up stands for one of these resolutions.
 UNDECODED, DECODED, SUSPECT, CLEAN = range(4)
@@ -77,10 +80,12 @@ def remember(
         sky.pages[index].older, aircraft.pages[chain] = newest, index
         sky.pages[index].serial = aircraft.pages_begun = aircraft.pages_begun + 1
         trusted = chain != DOUBTFUL and aircraft.corroborated
-        _trim(sky, index, sky.aging[0] - KEPT_S, _MOST_PAGES if trusted else _MOST_DOUBTFUL_PAGES)
+        most = _MOST_PAGES if trusted else _MOST_DOUBTFUL_PAGES
+        sky.pages[index].filtered = _trim(sky, index, sky.aging[0] - KEPT_S, most) > _USUAL_PAGES
     page = sky.pages[aircraft.pages[chain]]
     paging.write(page, cursor, entry)
     page.written = aircraft.last_judged = now
+    aircraft.judged_until = max(aircraft.judged_until, verdict.time)
 
 
 @inner
@@ -127,16 +132,22 @@ def look_up(
 
 @inner
 def read_numbered(
-    pages: Rows[Page], aircraft: Aircraft, time: float, cursors: Rows[Cursor], entries: Rows[Entry]
+    pages: Rows[Page], aircraft: Aircraft, since: float, until: float, work: Work
 ) -> int:
-    """Fill the end of `entries`, from a message before this time. Returns where they begin."""
-    first, index = len(entries), aircraft.pages[NUMBERED]
+    """Fill the end of `work.entries`, from a message before this span to one after it, or with the
+    last of those if they are many. Returns where they begin."""
+    count, index, ends = 0, aircraft.pages[NUMBERED], -math.inf
+    while index != NONE and pages[index].older != NONE:
+        if pages[pages[index].older].began < until + 1.0:
+            break
+        index = pages[index].older
     while index != NONE:
         page = pages[index]
-        first -= page.count
-        paging.read(page, cursors, entries[first:])
-        index = page.older if page.began + 1.0 > time else NONE
-    return first
+        count, ends = count + int(page.count), max(ends, page.began)
+        paging.read(page, work.cursor, work.entries[len(work.entries) - count :])
+        most = min(_FEWEST_READ + _READ_PER_S * (ends - page.began), _MOST_READ)
+        index = page.older if page.began + 1.0 > since and count < most else NONE
+    return len(work.entries) - count
 
 
 @inner
@@ -155,14 +166,14 @@ def _standing(verdict: VerdictRow, before: int) -> int:
 
 
 @inner
-def _trim(sky: Sky, index: int, since: float, most: int) -> None:
-    page = sky.pages[index]
-    for _ in range(most - 1):
-        if page.older == NONE or sky.pages[page.older].written < since:
-            break
-        page = sky.pages[page.older]
+def _trim(sky: Sky, index: int, since: float, most: int) -> int:
+    """Returns how many pages are left."""
+    page, count = sky.pages[index], 1
+    while count < most and page.older != NONE and sky.pages[page.older].written >= since:
+        page, count = sky.pages[page.older], count + 1
     _free(sky, page.older)
     page.older = NONE
+    return count
 
 
 @inner

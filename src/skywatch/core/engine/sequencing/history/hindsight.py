@@ -64,8 +64,7 @@ def find_gap(
     """
     time, by_time = message.claim.time, NONE
     if message.spread_s < UNKNOWN_AGE_S:
-        first = chains.read_numbered(pages, aircraft, time, work.cursor, work.entries)
-        entries = work.entries[first:]
+        entries = work.entries[chains.read_numbered(pages, aircraft, time, time, work) :]
         by_time = _by_time(entries, time)
         if 0 < by_time < len(entries):
             undecoded = entries[by_time].standing == chains.UNDECODED  # often, after a long gap
@@ -83,8 +82,7 @@ def find_gap(
                 return Gap(entries, by_time, time, placed, True, beside)
             if not math.isnan(share):  # on their line but elsewhere, so one of the times is wrong
                 by_time = NONE
-    first = chains.read_numbered(pages, aircraft, -math.inf, work.cursor, work.entries)
-    entries = work.entries[first:]
+    entries = work.entries[chains.read_numbered(pages, aircraft, -math.inf, math.inf, work) :]
     after, share = _by_place(entries, message.body)
     placed = math.nan
     if after != NONE:

@@ -13,7 +13,9 @@ A record is a byte of flags, then signed varints:
 | top | if it changed | the rest of the key, which holds the altitude |
 | context | if it changed | the step in `seq`, the standing, and a place to decode near |
 
-Each page starts from a blank cursor, so it can be read and dropped alone.
+Each page starts from a blank cursor, so it can be read and dropped alone. A search passes over
+most pages by their boxes. Those overlap if many aircraft share an address, so the pages of a long
+chain also end with a Bloom filter of their keys.
 """
 
 from typing import Annotated, Final
@@ -33,11 +35,13 @@ from skywatch.base.rows import (
     UInt32,
     dtype_of,
 )
+from skywatch.core.intake.frames import hash_of
 
-_DATA_BYTES: Final = 468
+_DATA_BYTES: Final = 467
+_FILTER_BYTES, _PROBES = 96, 4
 _LONGEST_RECORD: Final = 32
 MOST_ENTRIES: Final = _DATA_BYTES // 3
-FEWEST_ENTRIES: Final = _DATA_BYTES // _LONGEST_RECORD
+FEWEST_ENTRIES: Final = (_DATA_BYTES - _FILTER_BYTES) // _LONGEST_RECORD
 """In a full page."""
 
 
@@ -52,6 +56,7 @@ class Page(Row):
     written: Float64  # the engine's time at its last record
     began: Float64  # the time of its first message
     serial: UInt32  # counts its aircraft's pages
+    filtered: bool
     data: Annotated[Rows[UInt8], _DATA_BYTES]
 
 
@@ -114,12 +119,23 @@ def may_hold(page: Page, key: int) -> bool:
     inside = True
     for side, field in enumerate(_corner(key), 2 * (key >> 34 & 1)):
         inside &= page.least[side] <= field <= page.most[side]
+    for probe in range(_PROBES * (inside and page.filtered)):
+        place, bit = _filter_bit(key, probe)
+        if not page.data[place] & bit:
+            return False
     return inside
 
 
 @inner
+def _filter_bit(key: int, probe: int) -> tuple[int, int]:
+    """Its byte of a page's data, and its mask."""
+    bit = (hash_of(0, key ^ key >> 29) >> 52 - 12 * probe & 0xFFF) * 8 * _FILTER_BYTES >> 12
+    return _DATA_BYTES - 1 - (bit >> 3), 1 << (bit & 7)
+
+
+@inner
 def has_room(page: Page) -> bool:
-    return page.used <= _DATA_BYTES - _LONGEST_RECORD
+    return page.used <= _DATA_BYTES - _FILTER_BYTES * page.filtered - _LONGEST_RECORD
 
 
 @inner
@@ -156,6 +172,9 @@ def write(page: Page, cursor: Cursor, entry: Entry) -> None:
     for side, field in enumerate(_corner(key), 2 * odd):
         page.least[side] = min(page.least[side], field)
         page.most[side] = max(page.most[side], field)
+    for probe in range(_PROBES * page.filtered):
+        place, bit = _filter_bit(key, probe)
+        data[place] |= bit
 
 
 @inner

@@ -7,25 +7,21 @@ again. At the first sign of that they get a register, and from then on `repeats`
 
 import math
 
-import numpy as np
-
 from skywatch.base.jit import Record, inner
-from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
-from skywatch.core.engine.sequencing import pools, precedence, tags
+from skywatch.core.engine.sequencing import pools, precedence, proofs, tags
 from skywatch.core.engine.sequencing.context import Sky, Tick, Work
 from skywatch.core.engine.sequencing.dating import Arrival, is_zeroed
 from skywatch.core.engine.sequencing.history import chains
-from skywatch.core.engine.sequencing.identity import hearers, memos, registers, repeats
+from skywatch.core.engine.sequencing.identity import filing, hearers, memos, registers, repeats
 from skywatch.core.engine.sequencing.identity.repeats import SURPLUS
 from skywatch.core.engine.sequencing.proofs import APART_S
 from skywatch.core.engine.sequencing.records import (
     NONE,
     SETTLE_S,
+    SLOWEST_COPY_S,
     UNKNOWN_AGE_S,
     Aircraft,
-    Message,
-    bit_of,
 )
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, TURN
@@ -35,13 +31,15 @@ _MOST_RECALLED = memos.MOST_AT_ONCE // 4
 
 
 @inner
-def plain_match(aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick) -> tuple[int, int]:
+def plain_match(
+    aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick, work: Work
+) -> tuple[int, int]:
     """The open message that this is a copy of, if nothing suggests a repeat, or else NONE.
 
     Also the row of that message's copy from the same receiver, or NONE.
     """
     reception = arrival.reception
-    index = _open_with_bytes(aircraft, sky.messages, reception)
+    index = filing.first_with_bytes(aircraft, sky.messages, reception, work)
     if index == NONE or sky.messages[index].registered:
         return NONE, NONE
     message = sky.messages[index]
@@ -54,6 +52,8 @@ def plain_match(aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick) -> t
         until = repeats.sent_by(message)
         other = _may_be_of_another(aircraft, arrival, message.claim.time, until, tick)
         other |= arrival.sent < message.earliest - APART_S and is_zeroed(arrival, tick.feeds)
+    if own == NONE or not reception.clock:
+        other |= _may_go_silent(aircraft, sky, arrival, proofs.until(message), tick)
     return (NONE, NONE) if other else (index, own)
 
 
@@ -63,7 +63,7 @@ def match(aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick, work: Work
     reception = arrival.reception
     register = registers.register_of(sky, reception, tick.now)
     if sky.aging[0] >= aircraft.registered_until or not registers.get(register, registers.SENDINGS):
-        index = _open_with_bytes(aircraft, sky.messages, reception)
+        index = filing.first_with_bytes(aircraft, sky.messages, reception, work)
         if index != NONE:
             repeats.begin_with_open(register, sky.messages[index], sky.copies)
         else:
@@ -71,12 +71,12 @@ def match(aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick, work: Work
             if not _is_repeated(reception):
                 if not count:
                     return pools.open_message(aircraft, sky, reception, tick.now)
-                if _is_further_copy(aircraft, arrival, tick, work):
+                if _is_further_copy(aircraft, sky, arrival, tick, work):
                     return SURPLUS
             count = _look_up(aircraft, sky, arrival, True, tick, work)
             repeats.begin_with_closed(register, aircraft, work.entries[:count])
     aircraft.registered_until = int(tick.now) + memos.KEPT_S
-    return repeats.assign(register, aircraft, sky, arrival, tick)
+    return repeats.assign(register, aircraft, sky, arrival, tick, work)
 
 
 @inner
@@ -92,7 +92,9 @@ def _look_up(
 
 
 @inner
-def _is_further_copy(aircraft: Aircraft, arrival: Arrival, tick: Tick, work: Work) -> bool:
+def _is_further_copy(
+    aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick, work: Work
+) -> bool:
     """Whether it is surely of the closed message that was just looked up. If so, it is noted."""
     reception, entry = arrival.reception, work.entries[0]
     if not reception.flags & HEARSAY:
@@ -102,8 +104,11 @@ def _is_further_copy(aircraft: Aircraft, arrival: Arrival, tick: Tick, work: Wor
             reception.flags |= EXCESS  # it is no news, so `arrears` owes it no second look
         else:
             until = repeats.closed_by(aircraft, entry)
-            lap = repeats.is_forgotten_lap(aircraft, reception, entry.time, until, tick.feeds)
-            if code or lap or _may_be_of_another(aircraft, arrival, entry.time, until, tick):
+            time = entry.time
+            lap = repeats.is_forgotten_lap(aircraft, reception, time, time, until, tick.feeds)
+            told = min(time, aircraft.judged_until)  # a late entry's time is that of its verdict
+            doubtful = _may_go_silent(aircraft, sky, arrival, told, tick)
+            if code or lap or doubtful or _may_be_of_another(aircraft, arrival, time, until, tick):
                 return False
             hearers.add(aircraft, key, reception, counter)
     if entry.seq and entry.seq == aircraft.last_seq and arrival.sent > entry.time - SETTLE_S:
@@ -126,21 +131,16 @@ def _may_be_of_another(
 
 
 @inner
-def _is_repeated(reception: Record) -> bool:
-    """Whether its connection has counted a repeat."""
-    return reception.flags >= TURN and not reception.flags & HEARSAY
+def _may_go_silent(aircraft: Aircraft, sky: Sky, arrival: Arrival, time: float, tick: Tick) -> bool:
+    """If this is taken for a copy of the message from that time."""
+    slow = repeats.may_be_from(arrival, tick.feeds) > time + SLOWEST_COPY_S
+    return slow and repeats.ends_silence(aircraft, sky, arrival, time, tick.feeds)
 
 
 @inner
-def _open_with_bytes(aircraft: Aircraft, messages: Rows[Message], reception: Record) -> int:
-    body = int(np.int64(reception.body))
-    index = aircraft.newest if aircraft.open_bits & bit_of(body) else NONE
-    while index != NONE:
-        message = messages[index]
-        if message.body == body and message.head == reception.head:
-            break
-        index = message.older
-    return int(index)
+def _is_repeated(reception: Record) -> bool:
+    """Whether its connection has counted a repeat."""
+    return reception.flags >= TURN and not reception.flags & HEARSAY
 
 
 @inner

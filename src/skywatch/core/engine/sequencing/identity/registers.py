@@ -21,7 +21,7 @@ SENDINGS, FROM_HISTORY, LATEST = range(3)
 """How many have a verdict, whether the first had closed at the start, and the last proven time."""
 
 _FIRST, _OTHERS_BY, _LAST_BY = range(3, 6)
-_JUDGED, _COUNTER, _MARK, _BROUGHT, _LEVEL, _CAME = range(6, 12)
+_JUDGED, _COUNTER, _MARK, _BROUGHT, _LEVEL, _CAME, _RANK, _RANKED_AT = range(6, 14)
 _NAME_BITS: Final = 4
 _MOMENTS_PER_S, _WORD = 16, 32
 _LOW: Final = 0xFFFF_FFFF
@@ -72,6 +72,12 @@ def time_of(register: Register, name: int) -> float:
 def rough_by(register: Register) -> float:
     """Returns a time by which all sendings that have no proven time were sent."""
     return max(time_of(register, _OTHERS_BY), time_of(register, _LAST_BY))
+
+
+@inner
+def others_by(register: Register) -> float:
+    """Returns a time by which all sendings but the last were sent, until that is proven."""
+    return max(time_of(register, _OTHERS_BY), time_of(register, LATEST))
 
 
 @inner
@@ -138,6 +144,27 @@ def count(register: Register, copy: Record, counter: int) -> int:
 def catch_up(register: Register, copy: Record, sendings: int) -> None:
     """This connection has brought the last of so many, so its next copy will show another."""
     put(register, _BROUGHT | hearers.source_of(copy, 0) << _NAME_BITS, sendings)
+
+
+@inner
+def rank(register: Register, copy: Record, sending: int, time: float) -> None:
+    """Its counter heard that sending at this time, so it can count on as if it had heard all."""
+    source = hearers.source_of(copy, 1) << _NAME_BITS
+    brought = get(register, _BROUGHT | source) % _UNSEEN
+    if sending > max(brought, get(register, _RANK | source)):
+        put(register, _RANK | source, sending)
+        put(register, _RANKED_AT | source, max(_moment_of(time + SAME_S - first_of(register)), 0))
+
+
+@inner
+def count_on(register: Register, copy: Record, time: float) -> int:
+    """For a new copy that its zero dates. Returns how many sendings it shows from its `rank`."""
+    source = hearers.source_of(copy, 1) << _NAME_BITS
+    sending = get(register, _RANK | source)
+    if not sending or time < time_of(register, _RANKED_AT | source):
+        return 0
+    put(register, _RANK | source, sending + 1)
+    return sending + 1
 
 
 @inner

@@ -5,13 +5,14 @@ Copies are gathered into messages by their times. But times can be wrong, so suc
 
 | what shows another sending | why it is one |
 | --- | --- |
-| a count | One source has brought more copies than there are verdicts. |
+| a count | One source has brought more copies than there are verdicts, in all or since a sending. |
 | a time | No sending that has a verdict can have been then. |
 | 2 s with no verdict | It may not be. But bytes that keep coming must not go silent. |
 
 A time that is before another sending's gives only a late verdict, unless its copy came promptly.
-So no step back gives a second `seq`. The last row is only for copies that no zero dates. Its
-verdict is late too, unless their own source has shown a repeat or the aircraft is frozen.
+So no step back gives a second `seq`. The last row holds for any copy if its aircraft has had no
+verdict at all, and that verdict is late. With no zero it also holds for the bytes alone, if they
+are likely to repeat. They then take a `seq` if their own source has shown a repeat, or are frozen.
 """
 
 from typing import Final
@@ -22,14 +23,15 @@ from skywatch.base.jit import Record, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.sequencing import pools, proofs, tags
-from skywatch.core.engine.sequencing.context import Feed, Sky, Tick
+from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed, Sky, Tick, Work
 from skywatch.core.engine.sequencing.dating import Arrival, is_zeroed
 from skywatch.core.engine.sequencing.history.pages import Entry
-from skywatch.core.engine.sequencing.identity import hearers, registers
+from skywatch.core.engine.sequencing.identity import filing, hearers, paces, registers
 from skywatch.core.engine.sequencing.identity.registers import LATEST, SENDINGS, Register
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.sequencing.proofs import APART_S, UNSEEN_STEP_S
 from skywatch.core.engine.sequencing.records import (
+    FEW_OPEN,
     LONGEST_BATCH_S,
     NEXT_SENDING_S,
     NONE,
@@ -43,6 +45,7 @@ from skywatch.core.engine.sequencing.records import (
     is_led_by_slow_feeds,
 )
 from skywatch.core.intake.clock import clock_seconds
+from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN
 from skywatch.core.intake.repeats import SAME_S
 
@@ -53,6 +56,7 @@ OVERDUE_S: Final = 1.7
 
 _RECURS_S, _HOVERED_S, _WOBBLE_DEG, _STOPPED_DEG = 10.0, 1.2, 5e-4, 1e-4
 _FROZEN: Final = TURN * (MOST_TURNS - 1)  # the flags of a last turn
+_MOST_RANKED = 16  # of a message's copies, at once
 
 
 @inner
@@ -95,7 +99,9 @@ def closed_by(aircraft: Aircraft, entry: Entry) -> float:
 
 
 @inner
-def assign(register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick) -> int:
+def assign(
+    register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, tick: Tick, work: Work
+) -> int:
     """The open message that it joins, which may be a new one, or SURPLUS."""
     reception, sent, spread_s = arrival
     shown = 0 if reception.flags & HEARSAY else registers.take_in(register, aircraft, reception)
@@ -107,12 +113,15 @@ def assign(register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, t
         register, reception, reception.server_time
     )
     late &= not reception.flags & BACKLOG
-    if shown > 1 and reception.flags < TURN:  # other bytes have come between
-        _note_lap(register, aircraft, tick.now, not reception.clock)
     if shown == known and registers.get(register, registers.FROM_HISTORY):
         first, until = registers.first_of(register), registers.all_by(register)
-        if is_forgotten_lap(aircraft, reception, first, until, tick.feeds):
+        last = until if known > 1 else first
+        if is_forgotten_lap(aircraft, reception, first, last, until, tick.feeds):
             shown, late = shown + 1, reception.flags & BACKLOG != 0
+    if shown > 1 and reception.flags < TURN:  # other bytes have come between
+        _note_lap(register, aircraft, tick.now, not reception.clock)
+    if known > 2 and is_zeroed(arrival, tick.feeds):
+        shown = max(shown, registers.count_on(register, reception, sent))
     counts = shown > known
     if not counts and _is_overdue(register, aircraft, arrival, twin, tick.feeds):
         slow = twin or _is_behind(reception, tick.feeds)
@@ -121,19 +130,21 @@ def assign(register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, t
         if not (late or reception.clock):
             registers.catch_up(register, reception, known + 1)
     elif not counts:
-        index = SURPLUS if twin else _nearest(aircraft, sky, arrival, tick.feeds)[0]
+        index = SURPLUS if twin else _nearest(aircraft, sky, arrival, tick.feeds, work)[0]
+        if index >= 0 and shown >= sky.messages[index].sending:
+            _end_doubt(sky.messages[index])
         if index != NONE:
             return index
         clear = registers.is_unjudged(register, sent - 0.5 * SAME_S, sent + 0.5 * SAME_S)
         dated = spread_s < UNKNOWN_AGE_S
-        return _open(aircraft, sky, reception, tick.now) if clear and dated else SURPLUS
-    index, earlier = _nearest(aircraft, sky, arrival, tick.feeds)
+        return _open(aircraft, sky, arrival, tick.now) if clear and dated else SURPLUS
+    index, earlier = _nearest(aircraft, sky, arrival, tick.feeds, work)
     if index != NONE and sky.messages[index].role != Role.UNSHOWN.value and earlier != NONE:
         message = sky.messages[earlier]  # the sending that it shows is its source's last copy's
         time, spread_s = message.claim.time, message.spread_s
     else:
         if index == NONE or sky.messages[index].role != Role.UNSHOWN.value:
-            index = _open(aircraft, sky, reception, tick.now)
+            index = _open(aircraft, sky, arrival, tick.now)
         message = sky.messages[index]
     message.role, message.repeat, message.overtaken = Role.UNSORTED.value, known > 0, late
     if counts:
@@ -146,7 +157,9 @@ def assign(register: Register, aircraft: Aircraft, sky: Sky, arrival: Arrival, t
 
 
 @inner
-def prove(register: Register, aircraft: Aircraft, message: Message, now: float) -> None:
+def prove(
+    register: Register, aircraft: Aircraft, sky: Sky, message: Message, arrival: Arrival, tick: Tick
+) -> None:
     """Once a copy has joined it: its time may show it to be new, or bound the last sending.
 
     Most bytes are sent only once, so unless more are likely that takes two prompt counters.
@@ -157,12 +170,84 @@ def prove(register: Register, aircraft: Aircraft, message: Message, now: float) 
         clear = registers.is_unjudged(register, time - apart_s, time + UNSEEN_STEP_S)
         believed = message.prompt_counters > 1 or _are_likely(register, aircraft)
         if believed and (not passed or (clear and message.unbroken)):
-            _note_lap(register, aircraft, now, False)
+            _note_lap(register, aircraft, tick.now, False)
             message.role, message.repeat = Role.UNSORTED.value, True
             message.overtaken = passed and not message.prompt_counters
             message.sending = registers.add_sending(register, time, sent_by(message) * (not passed))
             registers.note_judged(register, time)
+    unshown, first = message.role == Role.UNSHOWN.value, registers.first_of(register)
+    if unshown and ends_silence(aircraft, sky, arrival, first, tick.feeds):
+        _give_benefit_of_doubt(register, message, arrival)
+    ranked, last = message.ranked, message.sending == registers.get(register, SENDINGS)
+    if last and message.prompt_counters and not ranked:
+        message.ranked = time > registers.others_by(register) + apart_s
+    if message.ranked and (message.prompt_counters > 1 or message.sending > 2):
+        _end_doubt(message)
+    if message.ranked and message.sending > 2:  # which spares the many bytes that come only twice
+        copies = sky.copies[message.copies : message.copies + message.count]
+        _rank(register, message, copies[-1 if ranked else -_MOST_RANKED :], tick.feeds)
     _note_time(register, message)
+
+
+@inner
+def ends_silence(
+    aircraft: Aircraft, sky: Sky, arrival: Arrival, first: float, feeds: Rows[Feed]
+) -> bool:
+    """Whether this copy of bytes from `first` may be live, and its aircraft is owed a verdict."""
+    since, index = heard_at(arrival) - OVERDUE_S, aircraft.newest
+    if aircraft.judged_until > since or not _may_be_live(aircraft, arrival, first, feeds):
+        return False
+    for _ in range(min(aircraft.open, FEW_OPEN)):
+        other = sky.messages[index]
+        awaited = not other.judged and other.role < Role.ANSWERED.value
+        if awaited and (proofs.until(other) if other.prompt else other.claim.time) > since:
+            return False
+        index = other.older
+    return True
+
+
+@inner
+def _may_be_live(aircraft: Aircraft, arrival: Arrival, first: float, feeds: Rows[Feed]) -> bool:
+    """Slow feeds are far commoner than replays, and their copies must not be judged again. So it
+    takes a feed that is known to be prompt, or some sign of a repeat."""
+    reception, sent, spread_s = arrival
+    if reception.flags & (BACKLOG | HEARSAY) or reception.receiver >= len(feeds):
+        return False
+    feed, repeats = feeds[reception.receiver], reception.flags >= TURN or may_recur(aircraft, first)
+    if not reception.clock:
+        prompt = feed.footing == Footing.STEADY.value and spread_s < UNKNOWN_SPREAD_S
+        repeats |= paces.has_passed(aircraft, reception, first + _RECURS_S)
+        return repeats or (prompt and aircraft.counted_at < first - SETTLE_S)
+    # A young zero may be late, and a long queue can hide a step forward.
+    waited = feed.queued > LIVE_S and reception.lag_s > LONGEST_BATCH_S
+    if is_zeroed(arrival, feeds) and (repeats or not feed.young) and not waited:
+        return True
+    return repeats and paces.is_in_step(aircraft, reception, sent, first)
+
+
+@inner
+def _give_benefit_of_doubt(register: Register, message: Message, arrival: Arrival) -> None:
+    seen = arrival.reception.server_time
+    message.role, message.repeat = Role.UNSORTED.value, True
+    message.overtaken = message.doubtful = True
+    message.sending = registers.add_sending(register, arrival.sent, seen + SETTLE_S)
+    registers.note_judged(register, heard_at(arrival))
+
+
+@inner
+def _end_doubt(message: Message) -> None:
+    """It has been shown after all, so it may take a `seq` unless it has had its late verdict."""
+    message.overtaken &= not message.doubtful
+    message.doubtful = False
+
+
+@inner
+def _rank(register: Register, message: Message, copies: Rows[Copy], feeds: Rows[Feed]) -> None:
+    for copy in copies:
+        if copy.receiver < len(feeds):
+            time = feeds[copy.receiver].zero + copy.reading_s
+            if abs(time - message.since) < SAME_S:
+                registers.rank(register, copy, int(message.sending), time)
 
 
 @inner
@@ -189,26 +274,27 @@ def _note_lap(register: Register, aircraft: Aircraft, now: float, one_stream: bo
 
 @inner
 def is_forgotten_lap(
-    aircraft: Aircraft, reception: Record, first: float, until: float, feeds: Rows[Feed]
+    aircraft: Aircraft,
+    reception: Record,
+    first: float,
+    last: float,
+    until: float,
+    feeds: Rows[Feed],
 ) -> bool:
-    """Whether its receiver's mark from `first` may be gone, and its counter puts it after `until`.
+    """Whether its receiver's mark from `first` may be gone, and it was heard after all sendings.
 
-    That is by its copy of the last message, if all order since then was shown. Or it is by its
-    zero. If it has waited, a step forward passes for a shorter wait, so that zero must have held.
+    Its pace must put it after `last`, or its zero after `until`. If it has waited, a step forward
+    passes for a shorter wait, so that zero must have held.
     """
     if reception.receiver >= len(feeds) or first >= aircraft.forgotten_until:
         return False
-    feed, later = feeds[reception.receiver], False
+    feed = feeds[reception.receiver]
     reading_s = clock_seconds(reception.clock, reception.flags | CLOCKED)
-    for last in aircraft.last_copies[: aircraft.last_count]:
-        later |= last.receiver == reception.receiver and 0 < reading_s - last.reading_s < _RECURS_S
-    later &= aircraft.unordered_seen < first and until < aircraft.last_time
-    later &= reception.server_time > aircraft.last_time - _RECURS_S  # or the counter has restarted
     held = feed.zero_since < first and until < feed.borne_until
     sound = held or not (feed.queued or reception.flags & BACKLOG)
     sound &= not (feed.young or feed.doubted)
     by_zero = until + UNSEEN_STEP_S < feed.zero + reading_s < reception.server_time + SAME_S
-    return later or (sound and by_zero)
+    return (sound and by_zero) or paces.is_after(aircraft, reception, first, last)
 
 
 @inner
@@ -238,6 +324,12 @@ def hovers(
 def heard_at(arrival: Arrival) -> float:
     """Its time for the rule of 2 s. With no counter, any delay may just have ended."""
     return arrival.sent if arrival.reception.clock else float(arrival.reception.server_time)
+
+
+@inner
+def may_be_from(arrival: Arrival, feeds: Rows[Feed]) -> float:
+    """The latest likely time of its sending. A replay makes its hearers seem to be behind."""
+    return heard_at(arrival) if _is_behind(arrival.reception, feeds) else arrival.sent
 
 
 @inner
@@ -272,28 +364,32 @@ def _is_overdue(
 
 
 @inner
-def _nearest(aircraft: Aircraft, sky: Sky, arrival: Arrival, feeds: Rows[Feed]) -> tuple[int, int]:
+def _nearest(
+    aircraft: Aircraft, sky: Sky, arrival: Arrival, feeds: Rows[Feed], work: Work
+) -> tuple[int, int]:
     """Of the open messages with its bytes: the nearest in time that it can join, and an unshown
     one that its receiver has joined. Either may be NONE."""
     reception, sent, spread_s = arrival
-    best, unshown, least_s, index = NONE, NONE, NEXT_SENDING_S, aircraft.newest
-    while index != NONE and least_s > 0.1:
+    best, unshown, least_s = NONE, NONE, NEXT_SENDING_S
+    for index in work.open[: filing.all_with_bytes(aircraft, sky.messages, reception, sent, work)]:
         message = sky.messages[index]
-        if message.body == np.int64(reception.body) and message.head == reception.head:
-            apart_s, spreads_s = abs(sent - message.claim.time), spread_s + message.spread_s
-            spreads_s *= not (message.counters and is_zeroed(arrival, feeds))
-            fits = apart_s < min(least_s, SAME_S + 1.5 * spreads_s) and spreads_s < UNKNOWN_AGE_S
-            if fits or message.role == Role.UNSHOWN.value:
-                if tags.own_copy(sky, message, reception, feeds) != NONE:
-                    unshown = index if message.role == Role.UNSHOWN.value else unshown
-                elif fits:
-                    best, least_s = index, apart_s
-        index = message.older
+        apart_s, spreads_s = abs(sent - message.claim.time), spread_s + message.spread_s
+        spreads_s *= not (message.counters and is_zeroed(arrival, feeds))
+        fits = apart_s < min(least_s, SAME_S + 1.5 * spreads_s) and spreads_s < UNKNOWN_AGE_S
+        if fits or message.role == Role.UNSHOWN.value:
+            if tags.own_copy(sky, message, reception, feeds) != NONE:
+                unshown = index if message.role == Role.UNSHOWN.value else unshown
+            elif fits:
+                best, least_s = index, apart_s
+        if least_s <= 0.1:
+            break
     return int(best), int(unshown)
 
 
 @inner
-def _open(aircraft: Aircraft, sky: Sky, reception: Record, now: float) -> int:
-    index = pools.open_message(aircraft, sky, reception, now)
-    sky.messages[index].registered, sky.messages[index].role = True, Role.UNSHOWN.value
+def _open(aircraft: Aircraft, sky: Sky, arrival: Arrival, now: float) -> int:
+    index = pools.open_message(aircraft, sky, arrival.reception, now)
+    message = sky.messages[index]
+    message.registered, message.role = True, Role.UNSHOWN.value
+    message.filed = filing.second_of(arrival.sent)
     return index
