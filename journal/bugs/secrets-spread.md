@@ -17,8 +17,24 @@ matters, since [an owner has a key](../probation.md). Two earlier leaks were [to
 **Encrypting all of a backup.** Sites are in the registry, in every model, and in the receptions' arrival times, so nothing less hides them. `backup --encrypt` now does that, each entry and file by itself,
 so a run still copies only what is new, and mends only what is damaged. A public key would not do, since each run reads the backup. A wrong key makes everything look damaged, so it is refused before anything is mended.
 
-**Open.** It is not the default. Two promises forbid that: later runs need no key, and with the key lost `--without-secrets` restores all else. Those who copy only the backup's folder off the machine would lose all their data with it.
-So a default backup still gives away sites. Any member's folder controls the cluster. Whoever overhears a plain Beast feeder can still feed as it.
+**Why it is not the default for a folder.** We wanted a default that hides the sites, and that still restores on another machine for a program written for 0.6. Such a program may keep only the folder: a cluster with no
+webhook or store wrote no key, later runs needed none, and `--without-secrets` was promised if it was lost. Now take two worlds. In one the administrator has the folder, and the machines are gone. In the other a thief has it.
+`restore` gets the same bytes in both, and a restored cluster must know the sites to judge anything. So both get the sites, or neither gets anything. No cipher changes that. These were weighed:
+
+| default | hides sites | what it loses |
+| --- | --- | --- |
+| encrypt, with the key beside the folder | if only the folder is copied | In just that case, the only copy, once the machine with the key is lost. That shows only on the day of the restore. A job that moves the key away, as 0.6 advised, stops too. |
+| encrypt, with the key inside | no | nothing |
+| encrypt to the authority's key | yes | `up` has none, the manual lets it be lost or changed, and a plain `restore` is not given it. |
+| encrypt with the storage password | yes | It is on the machines alone, and rotates. |
+| seal only the registry's sites | no, since models and arrival times give them | the sites, with the key |
+| round the sites | no, for the same reason | Every timing check needs them to metres. |
+| refuse until `--encrypt` or `--no-encrypt` is given | by choice | Every scheduled job that begins a new folder stops making backups. |
+
+A leak needs a second failure, that somebody gets the files, which only their owner may read. A lost key needs only the failure that backups are for. So a folder stays plain, and a new backup says once what it shows.
+A store is usually somebody else's, so there the default is to encrypt.
+
+**Open.** A default backup to a folder shows sites to whoever can read it. Any member's folder controls the cluster. Whoever overhears a plain Beast feeder can still feed as it.
 The default storage server is still a third party's build.
 
-**Test.** tests/history/archive/test_encrypted_backups.py. `test_a_backup_gives_away_no_site_by_default` in test_sealing.py is expected to fail.
+**Tests.** tests/history/archive/test_encrypted_backups.py. test_sealing.py stages the two worlds and checks the files' modes. Its `test_a_backup_gives_away_no_site_by_default` is expected to fail.

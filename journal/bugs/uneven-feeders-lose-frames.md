@@ -27,7 +27,7 @@ Its two doubled ones were of repeated bytes: a live verdict had named one connec
 The rig counts a refused write as written, and excuses it only if the socket filled before the fault's recorded end. A woken node may first wait 2 s for the registry, which fits the first row's times.
 The check is as strict as before, but now says of each lost reception whether it left its feeder, and which nodes had it.
 
-In the large runs, one export and two replays said that no archiver had a sound copy of a segment, and worked minutes later. A reader gives each holder 2 s for a first chunk. Untried: ask them all again, for longer, before giving up.
+In the large runs, one export and two replays said that no archiver had a sound copy of a segment, and worked minutes later. A reader gives each holder 2 s for a first chunk. Commands [now ask again](archive-read-gives-up.md).
 
 **A way round the rules.** Two nodes [could close a receiver's two connections within a second](parting-loses-frames.md), and a woken node could close a stalled one. That fits the second row's times, after returns, and is cured. So is [a second way](both-nodes-close.md), when two nodes fall behind together.
 

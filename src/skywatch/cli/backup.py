@@ -52,8 +52,8 @@ def command(
     """Copy all of a running cluster's data. An earlier backup is brought up to date."""
     place = store_at(out, endpoint, region) if is_url(out) else FOLDER(out)
     with updating(place, config.folder, recheck) as found:
-        if encrypt is None:
-            encrypt = bool(found.bucket) and found.is_new
+        is_undecided = encrypt is None and found.is_new
+        encrypt = bool(encrypt or (is_undecided and found.bucket))
         if encrypt and found.bucket and not key:
             raise InputError(
                 "a backup in a store is encrypted, since it shows where volunteers live: give "
@@ -63,6 +63,12 @@ def command(
         asyncio.run(back_up(config, backup))
         if advice := _about_key(backup):
             click.echo(advice, err=True)
+        if is_undecided and not encrypt and not backup.is_marked_encrypted():
+            click.echo(
+                "Whoever can read this backup can see where volunteers live. Keep it private, "
+                "or begin one with --encrypt, which only its key can restore.",
+                err=True,
+            )
     click.echo(f"Backed up to {out}")
 
 

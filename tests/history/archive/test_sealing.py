@@ -1,5 +1,7 @@
 """A backup's secrets open only with its key."""
 
+import asyncio
+import contextlib
 import shutil
 from unittest import mock
 
@@ -112,7 +114,35 @@ def test_a_key_that_cannot_be_written_is_refused_with_the_cure(run, tmp_path, mo
     assert registry_in(tmp_path / "backup").receivers
 
 
-@pytest.mark.xfail(reason="secrets-spread", strict=True)
+@pytest.mark.parametrize("encrypt", [False, True])
+def test_the_folder_alone_gives_a_thief_the_sites_just_if_it_restores_for_its_owner(
+    run, tmp_path, encrypt
+):
+    """The two have the same bytes, so no default serves both: journal/bugs/secrets-spread.md."""
+
+    def sites_restored_by(holder):
+        copy = shutil.copytree(tmp_path / "backup", tmp_path / holder / "backup")
+        with contextlib.suppress(InputError):
+            take(Backup(copy), tmp_path / holder / "new")
+            return [(each.lat, each.lon) for each in registry_in(copy.with_name("new")).receivers]
+
+    run(lambda rig: back_up(rig, tmp_path / "backup", encrypt=encrypt))
+    owners, thiefs = sites_restored_by("owner"), sites_restored_by("thief")
+    assert owners == thiefs and bool(owners) != encrypt
+
+
+def test_only_its_owner_can_read_a_backup_in_a_folder_that_all_may_enter(run, tmp_path):
+    async def story(rig):
+        await asyncio.sleep(100)
+        await back_up(rig, backup)
+
+    (backup := tmp_path / "backup").mkdir(mode=0o755)
+    run(story)
+    modes = [each.stat().st_mode & 0o777 for each in backup.rglob("*") if each.is_file()]
+    assert len(modes) > 2 and set(modes) == {0o600}
+
+
+@pytest.mark.xfail(reason="secrets-spread", strict=True, raises=AssertionError)
 def test_a_backup_gives_away_no_site_by_default(run, tmp_path):
     run(lambda rig: back_up(rig, tmp_path / "backup"))
     assert not registry_in(tmp_path / "backup").receivers
