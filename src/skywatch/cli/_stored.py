@@ -16,6 +16,7 @@ from skywatch.cluster.logs import ALERTS
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import reading
 from skywatch.history.archive import export
+from skywatch.history.archive.ends import together
 from skywatch.history.archive.past import History
 from skywatch.history.archive.recording import Recording
 from skywatch.history.archive.selection import Selection
@@ -32,7 +33,7 @@ class Stored(NamedTuple):
 @contextlib.asynccontextmanager
 async def stored(config: Config, wanted: Wanted, operator: str | None) -> AsyncIterator[Stored]:
     async with reading(config) as (config, store, registry):
-        extent = await export.extent_of(config, store)
+        extent = await export.extent_of(store, config.layout)
         async with majority_answers(config):
             await registry.refresh()
         last = await last_step(config, store) if wanted.episodes else 0
@@ -49,7 +50,8 @@ def require_operator(registry: Registry, name: str) -> None:
 
 async def last_step(config: Config, store: Store) -> int:
     async with majority_answers(config):
-        return await (await store.log(ALERTS)).last()
+        alerts = await store.log(ALERTS)
+    return (await together([alerts.last()]))[0]
 
 
 async def gathered(

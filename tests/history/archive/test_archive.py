@@ -113,7 +113,7 @@ def test_export_can_read_the_other_frames_too(run):
     async def story(rig):
         await asyncio.sleep(140)
         rig.pipeline.kill()
-        extent = await export.extent_of(rig.config, rig.store)
+        extent = await export.extent_of(rig.store, rig.layout)
         assert 1 < extent.archived.ends["receptions-0"] < extent.heard["receptions-0"]
         found = export.traffic(rig.history(), extent, other_frames=True)
         rows = np.concatenate([each.receptions async for each in found])
@@ -132,7 +132,7 @@ def test_export_gives_each_track_point_once_from_the_archive_and_the_logs(run):
         rig.tracked = 2
         await asyncio.sleep(140)
         rig.pipeline.kill()
-        extent = await export.extent_of(rig.config, rig.store)
+        extent = await export.extent_of(rig.store, rig.layout)
         assert 1 < extent.archived.ends["shard-0-0"] < extent.shards["shard-0-0"]
         made = track_table(*(decode_tick(each).outcome for each in rig.world.entries("shard-0-0")))
         for _ in "before the rest is archived", "and after":
@@ -148,7 +148,7 @@ def test_export_reads_each_row_once_from_the_archive_and_the_logs(run, monkeypat
     async def story(rig):
         await asyncio.sleep(140)
         rig.pipeline.kill()
-        extent = await export.extent_of(rig.config, rig.store)
+        extent = await export.extent_of(rig.store, rig.layout)
         assert 1 < extent.archived.ends["receptions-0"] < extent.heard["receptions-0"]
         found = [each async for each in export.traffic(rig.history(), extent)]
         rows = np.concatenate([each.receptions for each in found])
@@ -184,7 +184,7 @@ def test_a_period_has_the_ticks_that_were_issued_while_a_segment_was_planned(run
     async def story(rig):
         await asyncio.sleep(170)
         rig.pipeline.kill()
-        extent = await export.extent_of(rig.config, rig.store)
+        extent = await export.extent_of(rig.store, rig.layout)
         period = Period(rig.segments()[1].time + 0.001, rig.now())
         found = by_aircraft(
             [each async for each in export.verdicts(rig.history(), extent, Selection(period))]
@@ -207,7 +207,7 @@ def test_export_needs_no_new_log_for_an_ingest_node_that_has_never_run(run, monk
             return await open_log(name)
 
         monkeypatch.setattr(rig.store, "log", without_room)
-        await export.extent_of(rig.config, rig.store)
+        await export.extent_of(rig.store, rig.layout)
 
     run(story)
 

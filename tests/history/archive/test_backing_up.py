@@ -199,7 +199,7 @@ def test_many_distant_logs_take_no_longer_than_a_few(run, backup, monkeypatch, c
         await asyncio.sleep(20)
         monkeypatch.setattr(Readable, "last", slowly)
         if command == "export":
-            assert len((await extent_of(rig.config, rig.store)).shards) == 6
+            assert len((await extent_of(rig.store, rig.layout)).shards) == 6
         else:
             await back_up(rig, backup)
             with SavedLogs.reading(backup) as saved:

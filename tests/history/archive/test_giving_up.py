@@ -29,7 +29,7 @@ def spoil_verdicts(folder):
 
 
 async def count_verdicts(rig):
-    extent = await export.extent_of(rig.config, rig.store)
+    extent = await export.extent_of(rig.store, rig.layout)
     return sum([len(table) async for table in export.verdicts(rig.history(), extent)])
 
 

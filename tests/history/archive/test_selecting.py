@@ -63,7 +63,7 @@ def test_a_selection_gives_the_same_rows_as_a_filter_of_everything(
     async def story(rig):
         await asyncio.sleep(140)
         rig.pipeline.kill()
-        extent, history = await export.extent_of(rig.config, rig.store), rig.history()
+        extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
         assert (await (await Catalogue.open(rig.store)).newest()).earliest > START - 60
         period, one = Period(START + 50, START + 135), int(AIRCRAFT[0])
         selection = Selection(period, (Spells([(one, ALWAYS)]),), (Box(0, -90, 180, 90),))
@@ -105,7 +105,7 @@ def test_verdicts_that_came_an_hour_late_are_found_by_when_their_messages_were_s
     async def story(rig):
         await asyncio.sleep(running_s)
         rig.pipeline.kill()
-        extent, history = await export.extent_of(rig.config, rig.store), rig.history()
+        extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
         selection = Selection(Period(START - 3600, START - 3590), (), (Box(-180, -90, 180, 90),))
         made = rig.written_verdicts("shard-0-0")
         made = made.filter(selection.period.has(made["time"].to_numpy()))
@@ -136,7 +136,7 @@ def test_any_selection_is_a_filter_of_the_whole_however_much_is_archived(
         rig.tracked = 3
         await asyncio.sleep(running_s)
         rig.pipeline.kill()
-        extent, history = await export.extent_of(rig.config, rig.store), rig.history()
+        extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
         rows, found = written(rig), 0
         for selection in (random_selection(rig.random) for _ in range(12)):
             for kind in (export.verdicts, export.tracks):
@@ -171,7 +171,7 @@ def test_a_busy_period_after_idle_hours_is_given_enough_pieces(run):
         rig.hearing, period = True, Period(rig.now())
         await asyncio.sleep(140)
         rig.pipeline.kill()
-        extent = await export.extent_of(rig.config, rig.store)
+        extent = await export.extent_of(rig.store, rig.layout)
         rows = period.has(sent(written(rig))).sum()
         assert await export.rows_within(rig.store, extent, period) == pytest.approx(rows, rel=0.1)
 
@@ -377,7 +377,7 @@ def test_a_period_ends_with_a_tick_that_was_issued_before_a_listing_and_saved_af
     async def story(rig):
         await asyncio.sleep(140)
         rig.pipeline.kill()
-        extent, history = await export.extent_of(rig.config, rig.store), rig.history()
+        extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
         made, read = by_aircraft([rig.written_verdicts("shard-0-0")]), Catalogue.read
 
         async def listed_late(self, first, last):
@@ -399,7 +399,7 @@ def test_a_box_has_the_spells_of_aircraft_that_only_a_track_puts_there(run):
         rig.tracked = 1
         await asyncio.sleep(60)
         rig.pipeline.kill()
-        extent, history = await export.extent_of(rig.config, rig.store), rig.history()
+        extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
         points = pa.concat_tables([each async for each in export.tracks(history, extent)])
         lat, lon = WEST
         selection = Selection(areas=(Box(lon - 1, lat - 1, lon + 1, lat + 1),))

@@ -10,12 +10,12 @@ import numpy as np
 import pyarrow as pa
 
 from skywatch.cluster import logs
-from skywatch.cluster.access import majority_answers
-from skywatch.cluster.config import Config, Role
+from skywatch.cluster.config import Layout, Role
 from skywatch.core.intake.records import RECEPTION
 from skywatch.formats.receptions import decode_header, first_id_of
 from skywatch.history.archive import heard
 from skywatch.history.archive.catalogue import Catalogue, Segment
+from skywatch.history.archive.ends import together
 from skywatch.history.archive.heard import Heard
 from skywatch.history.archive.lining_up import SAME_WITHIN_S
 from skywatch.history.archive.opening import Query
@@ -39,7 +39,7 @@ class Extent(NamedTuple):
     receptions: int  # the rows of the reception logs, however many of them are the same reception
 
 
-async def extent_of(config: Config, store: Store) -> Extent:
+async def extent_of(store: Store, layout: Layout) -> Extent:
     """Verdicts are counted first, so every reception that they name is inside it."""
 
     async def last_tick(name: str) -> int:
@@ -50,16 +50,12 @@ async def extent_of(config: Config, store: Store) -> Extent:
             return None  # its node has never run, and there may be no room to create it
         return await (await store.log(name)).latest()
 
-    layout = config.layout
     names = [s.log for n in range(len(layout.shard_counts)) for s in shards_of(layout, n)]
-    async with majority_answers(config):
-        catalogue = await Catalogue.open(store)
-        archived = await catalogue.get((await catalogue.newest()).archived)
-    async with majority_answers(config):
-        shards = dict(zip(names, await asyncio.gather(*map(last_tick, names)), strict=True))
+    catalogue = await Catalogue.open(store)
+    archived = await catalogue.get((await catalogue.newest()).archived)
+    shards = dict(zip(names, await together(map(last_tick, names)), strict=True))
     ingests = {logs.reception_log(n.index): n.index for n in layout.with_role(Role.INGEST)}
-    async with majority_answers(config):
-        latest = await asyncio.gather(*map(last_heard, ingests))
+    latest = await together(map(last_heard, ingests))
     heard, count = {}, 0
     for (name, index), entry in zip(ingests.items(), latest, strict=True):
         if entry:

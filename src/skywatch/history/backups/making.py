@@ -19,6 +19,7 @@ from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision.stopped import reading
 from skywatch.history.archive.catalogue import Segment
+from skywatch.history.archive.ends import together
 from skywatch.history.archive.folder import MANIFEST
 from skywatch.history.archive.manifest import decode_manifest
 from skywatch.history.archive.shelf import Shelf, put
@@ -81,8 +82,7 @@ async def _copy_logs(
     spans: dict[str, range] = {}
     for _, group in groupby(every, _rank):
         peers = [*group]
-        async with majority_answers(config):  # for each rank, since each takes many round trips
-            lasts = await asyncio.gather(*(log.last() for log in peers))
+        lasts = await together(log.last() for log in peers)
         spans |= {log.name: range(firsts[log], n + 1) for log, n in zip(peers, lasts, strict=True)}
     async with majority_answers(config):
         if await store.names() != names:

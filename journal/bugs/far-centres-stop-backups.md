@@ -1,0 +1,16 @@
+# Between distant data centres, backups and exports gave up
+
+Found by an independent test of the administrator's tools.
+
+**How it showed.** With three data centres 0.24 s apart and six shards, `backup` and `export` said that no majority had answered in 30 s, in all four tries. Nothing was down.
+
+**Cause.** One limit covered a loop that opened and fenced every log in turn. A fence must also win against the log's writer, which from afar can take many tries.
+
+**Fix.** Logs that do not refer to one another are asked together: a generation's shards, their checkpoints, and all reception logs. Each such round has 300 s (history/archive/ends.py), and its failure no longer blames the majority.
+The command still ends within about 30 s if the majority really goes.
+
+We first kept 30 s for each round. The same scene then passed in all four tries, in 18 to 31 s. But that left little slack, and a lost race is an answer, so the limit was raised.
+
+**Still open.** In that scene `status` failed just after both backups, and many statuses had a flag, though no verdict took over 5 s. The fences probably cost distant writers their turns. That is untraced.
+
+**Test.** `test_many_distant_logs_take_no_longer_than_a_few` in tests/history/archive/test_backing_up.py.
