@@ -4,6 +4,7 @@ A frame's `receiver` numbers its feed. In a recording that is the receiver itsel
 gives each connection a feed of its own.
 """
 
+from collections import deque
 from collections.abc import Iterable
 
 import numpy as np
@@ -25,6 +26,7 @@ from skywatch.core.intake.sightings import Sightings
 from skywatch.core.intake.steadiness import find_steady
 
 _SQUITTERS_TOLD = 1 << 17  # rows of a table by hash. Two that share a row are both told.
+_FLOORS_KEPT_S = 5.0  # at least. A clock is mended in 2 s, unless its machine is cut off.
 
 
 class Intake:
@@ -36,6 +38,7 @@ class Intake:
         self._sightings = Sightings()
         self._told: Array = np.zeros(_SQUITTERS_TOLD, passes.TOLD)
         self._fixes = fixes.new_table()
+        self._floors, self._floors_at = deque([np.zeros(0)], maxlen=2), 0.0
 
     def take(self, frames: Array, now: float) -> Batch:
         """Take the FRAMEs that the server saw since the last call, in order, up to `now`."""
@@ -43,6 +46,9 @@ class Intake:
 
     def take_parts(self, parts: Iterable[Array], now: float) -> Batch:
         """The same, but in parts that share no feed. Each may overwrite the one before."""
+        if now > self._floors_at + _FLOORS_KEPT_S:
+            tracks, self._floors_at = self._feeds["track"], now
+            self._floors.append(np.where(tracks["epoch"], tracks["floor"], np.inf))
         batches = [self._pick(frames, now) for frames in parts]
         uptimes = np.zeros(len(self._feeds), UPTIME)
         told = passes.tell_spans(self._feeds, float(now), uptimes)
@@ -90,6 +96,12 @@ class Intake:
     def interrupted(self) -> None:
         """Start a new span for every feed."""
         self._feeds["pace"]["since"] = 0.0
+
+    def clock_stepped(self, step_s: float) -> None:
+        """The server's clock was behind by this much, so floors that fell meanwhile rise again."""
+        floors, before = self._feeds["track"]["floor"], np.full(len(self._feeds), np.inf)
+        before[: len(self._floors[0])] = self._floors[0]
+        floors[:] = np.clip(before, floors, floors + step_s)
 
     def are_new(self, feeds: Array, since: float) -> Array:
         """Which of these feeds' clocks got their present floors after this time."""

@@ -155,6 +155,7 @@ class _Ingest:
         self._failure: BaseException | None = None
         self._told_at, self._read_errors = math.inf, 0
         self._swept_at, self._sweep_s, self._early_s = uptime(), 0.0, 0.0
+        self._booted = node.now() - uptime()  # in cluster time, so it moves when that steps
         self._read_all_at = 0.0  # the last tick at which no feed was resting
         (unknown := self._batcher.unknown).load(node.data_dir)
         unknown.now = node.now()
@@ -312,6 +313,9 @@ class _Ingest:
         through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
         sweep = self._feeders.sweep(resting := self._resting(through))
         ended = now()
+        booted, self._booted = self._booted, ended - uptime()
+        if self._booted > booted + TICK_S:
+            self._batcher.intake.clock_stepped(self._booted - booted)
         self._record(sweep, ended, through)
         self._revocations.forget_before(min(ended, self._recorder.oldest) - LIVE_S)
         if resting is None:

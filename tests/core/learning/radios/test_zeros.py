@@ -145,6 +145,21 @@ def test_a_minoritys_early_bounds_move_no_other_zero_if_no_message_came_then(wro
     assert crowd.has(ZEROS)
 
 
+@pytest.mark.parametrize("behind_s", [0.6, 3, 40])
+@pytest.mark.parametrize("feeds", [[0, 1, 2], range(FEEDS)], ids=["one node", "every node"])
+def test_stamps_that_are_behind_for_a_moment_move_no_zero(feeds, behind_s):
+    crowd = Crowd().hears(20)
+    for _ in range(3):
+        assert crowd.hears(4, -only(feeds, behind_s)).has(ZEROS)
+        assert not crowd.hears(15).radios["doubted_until"].any() and crowd.has(ZEROS)
+
+
+def test_zeros_are_doubted_and_then_fall_if_a_delay_that_all_feeds_had_is_gone_for_good():
+    crowd = Crowd().hears(20, 3)
+    assert crowd.hears(5).has(ZEROS + 3) and crowd.radios["doubted_until"].all()
+    assert not crowd.hears(20).radios["doubted_until"].any() and crowd.has(ZEROS)
+
+
 def test_one_early_stamp_is_no_step():
     crowd = Crowd().hears(10).hears(1, 0.2)
     crowd.coming["clock"][-1] -= COUNTS_PER_S

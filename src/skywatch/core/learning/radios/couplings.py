@@ -177,7 +177,7 @@ def _note(
         risen_s = seen - copy.lag_s - reading_s - radio.floor
         if inherited and copy.connection == radio.connection and risen_s > NEAR_S:
             upset(counter, seen)  # it stepped while no calibrator ran
-        if copy.flags & CLOCKED and _leads(counter, copy, reading_s):
+        if copy.flags & CLOCKED and _leads(counter, radio, copy, reading_s):
             for anchor in (message.first, message.latest):
                 if _bears_out(anchor, counter.last, aircraft, once, counters, radios, pairs):
                     _state(borne[count], anchor, counter.last)
@@ -276,7 +276,7 @@ def _is_repeat(message: Record, copy: Record, reading_s: float) -> bool:
 
 
 @inner
-def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
+def _leads(counter: Record, radio: Record, copy: Record, reading_s: float) -> bool:
     """Follow the counter on its fastest connection. Returns whether this copy is on that.
 
     A slower connection would tell of a step a second time, and of the run before it.
@@ -286,7 +286,8 @@ def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
     ahead = reading_s > last.reading_s and seen >= max(last.seen, counter.went_back_at + LIVE_S)
     if not (own or ahead or seen > last.seen + LIVE_S):
         return False
-    if _went_back(last, copy, reading_s) or _went_back(mark, copy, reading_s):
+    zero = radio.zero * (has_zero(radio, counter) and not radio.young)
+    if _went_back(last, copy, reading_s, zero) or _went_back(mark, copy, reading_s, zero):
         counter.went_back_at, mark.held = seen, False
         upset(counter, seen)
     _hold(last, copy, reading_s)
@@ -297,12 +298,14 @@ def _leads(counter: Record, copy: Record, reading_s: float) -> bool:
 
 
 @inner
-def _went_back(earlier: Record, copy: Record, reading_s: float) -> bool:
+def _went_back(earlier: Record, copy: Record, reading_s: float, zero: float) -> bool:
     """Whether intake, which sees every frame, must have seen it go back between two samples.
 
     Intake also lifts a floor when it gives up a queue, but then it has shown that lag for a while.
+    And a sample that was heard before its `zero` allows may be from a node whose clock was behind.
     """
     own = earlier.held and earlier.connection == copy.connection
+    own &= earlier.seen - earlier.lag_s - earlier.reading_s > zero - NEAR_S / 2
     back, since_s = reading_s < earlier.reading_s, copy.server_time - earlier.seen
     unshown_s = since_s - copy.lag_s - (reading_s - earlier.reading_s)
     shown = (back or since_s < PAUSE_SHOWN_S) and unshown_s > NEAR_S

@@ -7,7 +7,8 @@ then finds its *level*, which places all its zeros:
    the median have stepped, and are upset. If members that were seen to go back would keep their
    zeros, the voters have stepped alike, and all are upset.
 2. The level is the median, or the earliest on which several members' arrivals agree if that is
-   earlier. So no redial, move or queue loses a zero.
+   earlier. So no redial, move or queue loses a zero. But a node whose clock is behind gives early
+   arrivals too, so a level that has held falls far only once they have lasted.
 
 No zero is better than a wrong one, so a group of slow feeds alone gets no first level. But a few
 feeds can share a delay that nothing has shown yet. So a zero is *young*, and shows no repeat, until
@@ -17,7 +18,8 @@ Only this lets a level rise faster than crystals drift: a whole group has stood 
 for minutes. That is likelier a leap of the server's clock than a queue, but it may be either. So
 those zeros are *doubted* for an hour: they date copies, and prove no time. So are zeros while feeds
 with no counter keep bringing messages before the times that they give, or several members have more
-lag than they allow. So, for a moment, is a first level that any one member was ahead of.
+lag than they allow, or a fall is put off. So, for a moment, is a first level that any one member
+was ahead of.
 """
 
 import math
@@ -38,7 +40,7 @@ from skywatch.core.model.radios import YOUNG_ROUNDS, is_set_aside
 _FRESH_RISE: Final = 0.02  # each second, by which a bound from recent arrivals forgets older ones
 _BELIES_S, _MOST_HIDDEN_S = 60.0, 600.0
 _FEWEST_BOUNDS, _ONE_MORE_IN = 3, 32  # so that a few forgers cannot make a large group late
-_STANDS_S, _DOUBTED_S = 120.0, 3600.0
+_FALLS_S, _STANDS_S, _DOUBTED_S = 10.0, 120.0, 3600.0
 _KEPT_S, _STEP_S, _BORNE_STEP_S = 300, 64, 16
 _QUEUE_S, _QUEUE_HELD_S = 1.0, 10.0
 _WIDE, _DOUBTED_ROUNDS, _AHEAD_S = 16, 3, 0.5
@@ -49,6 +51,8 @@ _ZERO: Final = np.dtype(
         ("former", "f8"),  # its zero before it was last upset
         ("stood_since", "f8"),
         ("stood_s", "f8"),  # how far behind its group has been since then
+        ("early_since", "f8"),  # arrivals have kept putting its group earlier, between these times
+        ("early_at", "f8"),
         ("slow_at", "f8"),  # when its feed last was
         ("offset", "f8"),  # its zero, less its `root`'s
         ("root", "i8"),
@@ -247,6 +251,8 @@ def _date(
     counters: Array, zeros: Array, radios: Array, group: Array, voted: float, now: float
 ) -> None:
     arrived = _level(np.array([counters[row].bound - zeros[row].offset for row in group]))
+    is_early = arrived < voted - NEAR_S and _puts_off_fall(counters, zeros, radios, group, now)
+    arrived = voted if is_early else arrived
     level, stood = min(voted, arrived), 0
     if voted < arrived and _is_outlived(counters, zeros, radios, group, arrived - voted, now):
         return
@@ -264,7 +270,7 @@ def _date(
     lowest = min([counters[row].lowest - zeros[row].offset for row in group])
     if 2 * stood > len(group):
         level, doubted_until = arrived, now + _DOUBTED_S
-    elif sum(late) >= _enough(len(group)):
+    elif is_early or sum(late) >= _enough(len(group)):
         doubted_until = max(doubted_until, now + _QUEUE_HELD_S)
     elif voted == math.inf and level > lowest + _AHEAD_S:  # too few have shown that yet
         doubted_until = now + LIVE_S
@@ -273,6 +279,22 @@ def _date(
         if level < math.inf and counter.upset_at != now and not _belies(counter, zero, level, now):
             zero.dated, zero.zero = True, level + zero.offset
             radios[row].doubted_until = doubted_until
+
+
+@inner
+def _puts_off_fall(counters: Array, zeros: Array, radios: Array, group: Array, now: float) -> bool:
+    """Arrivals must show an earlier level afresh, and for a while, if most zeros are not young."""
+    lead = 0
+    for row in group:
+        zero = zeros[row]
+        if now > zero.early_at + _QUEUE_HELD_S:
+            zero.early_since = now
+        zero.early_at = now
+        if zero.zero:
+            lead += 1 if not radios[row].young and now < zero.early_since + _FALLS_S else -1
+    for row in group[: len(group) * (lead > 0)]:
+        counters[row].bound = counters[row].lowest = math.inf
+    return lead > 0
 
 
 @inner

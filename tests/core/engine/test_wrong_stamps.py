@@ -1,0 +1,45 @@
+"""An ingest node whose clock is wrong for a while costs next to nothing more than its freeze does.
+
+`python -m benchmarks.wrong_stamps FIRST LAST` runs more seeds.
+"""
+
+import numpy as np
+import pytest
+
+from skywatch.core.engine.restamping import restamped
+from skywatch.core.engine.sequencing.context import FEED
+from skywatch.core.intake.clock import COUNTS_PER_S
+from skywatch.core.intake.records import CLOCKED, RECEPTION, empty_batch
+from tests.core.engine.wrong_stamps import GAINS, WRONG, count, draw, with_running_clocks
+
+NOW, ZERO = 1_800_000_000.0, 1_799_999_000.0
+
+
+@pytest.mark.parametrize("seed", [1, 5, 7, 14, 17, 19, 20, 30])
+def test_wrong_stamps_move_no_zero_and_double_no_verdict(seed):
+    found, control = count(draw(seed)), count(with_running_clocks(draw(seed)))
+    assert not {name: found[name] for name in WRONG if found[name]}
+    assert not {name: found[name] for name in GAINS if found[name] < 0.98 * control[name]}
+
+
+def stamps_after_mending(stamp, sent):
+    """Of one sweep, with a receiver for each time by its zero, and one with no counter."""
+    feeds, copies = np.zeros(len(sent) + 1, FEED), np.zeros(len(sent) + 1, RECEPTION)
+    feeds["zero"][:-1], feeds["zero_ends"][:-1] = ZERO, NOW + 300
+    copies["receiver"], copies["server_time"] = range(len(copies)), stamp
+    copies["clock"][:-1], copies["flags"][:-1] = (np.array(sent) - ZERO) * COUNTS_PER_S, CLOCKED
+    mended = restamped(empty_batch()._replace(receptions=copies), feeds, NOW).receptions
+    assert set(copies["server_time"]) == {stamp}, "a tick may be run again on the same batch"
+    return set(mended["server_time"].round(2))
+
+
+def test_a_sweep_that_most_zeros_belie_is_dated_by_them():
+    assert stamps_after_mending(NOW - 9, [NOW - 1, NOW - 0.5, NOW - 9.5]) == {NOW - 0.5}
+
+
+def test_counters_that_leap_in_a_held_up_log_move_nothing_unless_they_are_the_most():
+    assert stamps_after_mending(NOW - 9, [NOW - 1, NOW - 1, NOW - 9, NOW - 9]) == {NOW - 9}
+
+
+def test_late_zeros_put_nothing_in_the_future():
+    assert stamps_after_mending(NOW, [NOW + 0.3] * 5) == {NOW}
