@@ -18,6 +18,8 @@ from multiprocessing import get_context
 from typing import NamedTuple
 
 import numpy as np
+import scipy.spatial
+import scipy.special  # noqa: F401 (the watcher loads these as it starts)
 from msgspec.structs import replace
 
 from skywatch.base.packing import pack, unpack
@@ -29,7 +31,7 @@ from skywatch.live.delivery.watching import Findings
 from tests.live.delivery.airspace import STEP_S, Airspace, Disc
 from tests.live.delivery.outcomes import operator, outcome
 
-_PARTS, _ACROSS_KM, _DAY_S = 3, 3000, 86_400
+_PARTS, _DAY_S = 3, 86_400
 
 
 class Size(NamedTuple):
@@ -41,6 +43,7 @@ class Size(NamedTuple):
     days: int = 1
     effect: str = "no_fix"
     pulses: bool = False
+    across_km: int = 3000
 
 
 AXES: dict[str, tuple[Size, Size]] = {
@@ -49,7 +52,7 @@ AXES: dict[str, tuple[Size, Size]] = {
     "spoofed": (Size(10_000, 300, effect="spoofed"), Size(10_000, 3000, effect="spoofed")),
     "events": (Size(10_000, 40, 4), Size(10_000, 400, 40)),
     "operators": (Size(operators=40), Size(operators=400)),
-    "pulsing": tuple(Size(4000, 1000, lasts_s=s, pulses=True) for s in (360, 3600)),
+    "pulsing": tuple(Size(4000, 1000, lasts_s=s, pulses=True, across_km=1200) for s in (360, 3600)),
     "uptime": tuple(Size(500, 50, lasts_s=60, days=days, pulses=True) for days in (3, 30)),
 }
 
@@ -61,7 +64,7 @@ class _Timed(Airspace):
         edges = np.linspace(-30, 40, size.operators + 1)
         bands = enumerate(pairwise(edges))
         self._regions = Regions([operator(f"o{n}", west, 0, east, 89) for n, (west, east) in bands])
-        super().__init__(size.aircraft, _ACROSS_KM)
+        super().__init__(size.aircraft, size.across_km)
 
     @contextmanager
     def _turn(self, loop: str) -> Iterator[None]:

@@ -110,6 +110,23 @@ def test_a_fault_in_the_watcher_delays_only_its_own_answers(monkeypatch, job, ow
     assert {*range(FAULT_S + 6, REPAIR_S)} <= {*said} <= {*range(FAULT_S, REPAIR_S + 20)}
 
 
+def test_a_jam_that_came_and_went_while_the_watcher_was_stuck_has_its_event():
+    script = Script()
+    for number in range(8):
+        script.listed("no_fix", 0x100 + number, FAULT_S + 2, FAULT_S + 14)
+
+    async def fault(world):
+        await (stage := await Stage.set(world, script)).until(FAULT_S)
+        stage.hosts.running.clear()
+        await stage.until(REPAIR_S)
+        stage.hosts.running.set()
+        await stage.until(REPAIR_S + 10)
+        return stage.spells, [each.event for step in stage.steps for each in step.notices]
+
+    spells, (event,) = simulate(fault, 0)
+    assert [each.area_event for each in spells] == [event.area_event] * 8
+
+
 @pytest.mark.parametrize("hangs", [False, True])
 @pytest.mark.parametrize(
     ("owner", "name"),

@@ -7,8 +7,8 @@ Its invariants:
 - The whole state follows from the steps of the alert log: see `steps.advance`.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
-from operator import attrgetter
 
 import msgspec
 from msgspec.structs import replace
@@ -30,6 +30,7 @@ REMEMBER_MEMBERS_S = 1800.0
 LATELY_S = 15.0
 """An aircraft's older spells still count for this long after their end, so as to find an event."""
 _THIN_S = 10
+_MOST_EVENTS = 4  # in which one aircraft still counts: the latest that struck it
 
 
 class Incident(Story, kw_only=True):
@@ -105,18 +106,16 @@ class Dispatcher(msgspec.Struct):
         was struck and the newest says how it fares, so the work on events follows the number of
         aircraft, and not that of their spells.
         """
-        spent, firsts, newest = set(), dict[object, Spell](), dict[object, Spell]()
-        for spell in sorted(spells.values(), key=attrgetter("since")):
+        needed = defaultdict[tuple[str, str], dict[str | None, list[str]]](dict)
+        for key, spell in sorted(spells.items(), key=lambda item: item[1].since):
             is_member = self.areas.going_on(spell.area_event)
             kept_s = REMEMBER_MEMBERS_S if is_member else REMEMBER_CLOSED_S
             if not spell.ending or spell.incident in self.open or spell.last_seen > now - kept_s:
-                firsts.setdefault(own := (spell.aircraft, spell.effect, spell.area_event), spell)
-                newest[own] = spell
-        needed = {id(spell) for each in (firsts, newest) for spell in each.values()}
-        for key, spell in spells.items():
-            if spell.ending and spell.last_seen <= now - LATELY_S and id(spell) not in needed:
-                spent.add(key)
-        return spent
+                by_event = needed[spell.aircraft, spell.effect]
+                by_event[spell.area_event] = [by_event.pop(spell.area_event, [key])[0], key]
+        ends = (own for each in needed.values() for own in [*each.values()][-_MOST_EVENTS:])
+        old = {key for key, e in spells.items() if e.ending and e.last_seen <= now - LATELY_S}
+        return old.difference(*ends)
 
     def apply(self, delivery: Delivery) -> None:
         """Take in a delivery that this dispatcher or an earlier one made."""

@@ -34,6 +34,8 @@ LENGTH: Final = struct.Struct("<I")
 """Comes before each request and each report."""
 SLOW_FIT_S: Final = 10.0
 """A fit or a forecast that has taken longer than this is late."""
+_CATCHING_UP_S: Final = 3.0
+"""Between looks at old ticks. A short attack may lie wholly within one turn's."""
 
 
 class Start(msgspec.Struct):
@@ -71,23 +73,21 @@ class Watcher:
         self._watching = Watching(first.state, first.judged, first.looked)
         self._passes = PassCounter(first.counted)
         self._failures, self._owed = list[Job](), {Job.EVENTS}
-        self._logged = set[Job]()
+        self._logged, self._looked = set[Job](), 0.0
 
     def answer(self, request: bytes) -> bytes:
         turn, watching, ahead_s = unpack(FORMAT, request, Turn), self._watching, 0.0
         edition.in_force = turn.edition
         for part in sorted(turn.parts, key=lambda each: each.outcome.issued):
+            if self._looked + _CATCHING_UP_S < (issued := part.outcome.issued) < turn.now - 1:
+                self._look(issued, min(issued, turn.judged))
             watching.take(part.outcome, part.routes)
+            with self._doing(Job.MAP, settles=False):
+                self._passes.take(part.outcome)
         with self._doing(Job.EVENTS, settles=False):
             watching.group()
-        with self._doing(Job.MAP, settles=False):
-            for part in turn.parts:
-                self._passes.take(part.outcome)
-        if turn.now and watching.reach(turn.now, turn.judged):
-            with self._doing(Job.EVENTS):
-                watching.look()
-            with self._doing(Job.MAP):
-                self._passes.take_affected(watching.spells.places(turn.judged), turn.judged)
+        if turn.now:
+            self._look(turn.now, turn.judged)
         with self._doing(Job.WARNINGS, settles=False):
             ahead_s = max(watching.now - watching.look_ahead(self._submit), 0.0)
         if not (watching.watch.outlooks.unfitted or watching.watch.outlooks.forecasts):
@@ -96,6 +96,14 @@ class Watcher:
         report = Report(watching.findings(), self._passes.finished(), self._failures, owed, ahead_s)
         self._failures, self._logged = [], self._logged & owed
         return pack(FORMAT, report)
+
+    def _look(self, now: float, judged: float) -> None:
+        self._looked = now
+        if self._watching.reach(now, judged):
+            with self._doing(Job.EVENTS):
+                self._watching.look()
+            with self._doing(Job.MAP):
+                self._passes.take_affected(self._watching.spells.places(judged), judged)
 
     @contextlib.contextmanager
     def _doing(self, job: Job, *, settles: bool = True) -> Iterator[None]:
