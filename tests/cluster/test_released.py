@@ -18,7 +18,7 @@ from skywatch.cluster.config import load_config
 from skywatch.cluster.registry import Change, Settings
 from skywatch.history.archive.manifest import decode_manifest
 from tests.cluster.released.samples import move_to_free_ports, unpack
-from tests.support.cluster import Cluster, skywatch, wait_until
+from tests.support.cluster import READY_S, Cluster, skywatch, wait_until
 from tests.support.releases import RELEASES, python_of
 
 pytestmark = pytest.mark.cluster
@@ -182,7 +182,15 @@ async def test_its_verdict_stream_goes_on_from_an_old_event_id(release, tmp_path
     replace(config, layout=replace(config.layout, nodes=nodes)).save()
     old = SimpleNamespace(**json.loads((tmp_path / "received.json").read_text()))
     due, found = old.verdicts[old.verdict_cursor["after"] :], []
-    with Cluster.up(home, tmp_path / "receivers.csv", tmp_path / "operators.geojson") as cluster:
+    inputs = (
+        "--receivers",
+        tmp_path / "receivers.csv",
+        "--operators",
+        tmp_path / "operators.geojson",
+    )
+    with Cluster(home, "up", *inputs) as cluster:
+        lacking = [], ["more nodes are to be placed"]  # a cluster of 0.6 misses its archivers
+        wait_until(lambda: cluster.status()["problems"] in lacking, READY_S)
         stream = Client(cluster.status()["api"], old.token).verdicts(old.verdict_cursor["id"])
         async with asyncio.timeout(60), contextlib.aclosing(stream):
             while len(found) < len(due):

@@ -34,7 +34,7 @@ from tests.core.intake.streams import START
 from tests.history.archive.exported import frames_of
 from tests.history.archive.rig import by_aircraft, random_outcome
 from tests.history.archive.test_archive import written
-from tests.live.delivery.outcomes import WEST
+from tests.live.delivery.outcomes import WEST, change
 from tests.live.ingest.made_up import AIRCRAFT, RECEIVERS
 from tests.storage.log.fake import simulate
 
@@ -316,6 +316,14 @@ def episode_in(news, name):
     found = []
     simulate(scenario, 0)
     return found[0]
+
+
+def test_an_incident_that_closed_as_it_opened_has_its_whole_spoof():
+    found = replace(change(1, "opened", WEST, began=2000, issued=2000), time=1001.0)
+    opened = Alert.of(replace(found, spoofed_from=1000.0, spoofed_until=1055.0), None)
+    told = [opened, replace(opened, state="closed", ending="cleared")]
+    news = {2000: {"deliveries": [Delivery(each, {}) for each in told]}}
+    assert episode_in(news, opened.incident).spells == [(1, (970, 1115))]
 
 
 def test_an_area_event_has_each_of_its_spells_for_as_long_as_that_lasted():

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 
 from skywatch.base.errors import InputError
 from skywatch.cluster.logs import ALERTS
+from skywatch.core.engine.judging.incidents import CLEARING_S
 from skywatch.formats.alerts import Alert, AreaEvent, Jam
 from skywatch.formats.spells import Spell, whole_spells
 from skywatch.formats.steps import Step, decode_step
@@ -143,7 +144,11 @@ class _Reader:
 def _closed(alerts: list[Alert]) -> float:
     """When the message was sent that cleared it. With no positions, it is tracked to the last."""
     closings = (each for each in alerts if each.state == "closed")
-    return next((c.issued if c.ending == "unheard" else c.time for c in closings), math.inf)
+    if not (closing := next(closings, None)):
+        return math.inf
+    # One that a second look found to be over closes in the name of a false message.
+    cleared = max(closing.time, (closing.spoofed_until or 0.0) + CLEARING_S)
+    return closing.issued if closing.ending == "unheard" else cleared
 
 
 def _began(name: str) -> int:
