@@ -12,7 +12,7 @@ A late verdict is *hidden* if any status meanwhile was not `delayed`, unless it 
 **The design.**
 
 1. Each node's log has a *roster* once a second: which receivers are connected, sending, or left to another node's log. Every entry also names those that are *held up*.
-2. A shard (live/scoring/lacks.py) finds the receivers that no timely log covers. A place lacks messages if it is within 480 km of such receivers of two domains, or of a district where most are held up.
+2. A shard (live/scoring/lacks.py) finds the receivers that no timely log covers. A place lacks messages if it is within 480 km of such receivers of two domains, or of a district where most are held up. So does [what an open incident there claims](bugs/far-claim-not-delayed.md).
 3. The tick saves those places, as runs of one-degree squares. So they can be read for any past time.
 4. One function, `heard` in live/gateway/heard.py, takes the shards' watermarks, a place and a time. Streams and answers ask it about the operator's region.
 
@@ -45,7 +45,7 @@ Another world was the check's own error: it counted a copy that a crashed node n
 
 **What it still misses.**
 
-- A spoofed aircraft that claims to be in a region, but is heard only over 480 km from it.
+- A spoof that begins while its hearers are held up, and claims a place far from them. It could claim any place, so only delaying every operator would cover it.
 - Late feeders that are a minority of their district, and feeds that stall before they have sent for 10 s, or for over two minutes.
 - A plain feeder that leaves two frozen nodes within 15 s. What they hold is late under `partial`, until they return.
 - It is needlessly `delayed` for up to 700 km around a lack. With two domains out, a scorer that started afterwards has no roster of theirs, and counts every receiver that is not connected.

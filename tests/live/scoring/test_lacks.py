@@ -8,6 +8,7 @@ from skywatch.cluster.registry import Change, Receiver, Registry
 from skywatch.formats.roster import Feeding, encode_rows
 from skywatch.live.scoring.lacks import Lacks
 from skywatch.live.scoring.pacer import Standing
+from tests.live.delivery.outcomes import change, outcome, verdict
 from tests.live.scoring.lacking import CALM_S, REGIONS, START, Fault, World
 
 BEGAN = START + CALM_S
@@ -84,6 +85,24 @@ def test_silent_nodes_may_hold_a_long_gap_but_not_a_short_one_unless_they_say_so
 def test_lost_machines_count_for_the_receivers_that_are_still_unheard():
     assert lacking_after_a_move(30, lent={0, 1}, has_moved=False)
     assert not lacking_after_a_move(30, lent={0, 1})
+
+
+def test_the_place_that_an_open_incident_claims_lacks_what_its_hearers_do():
+    registry, fed = Registry(), encode_rows(np.array([Feeding.LIVE]))
+    registry.apply(Change({0: Receiver("a", 50.0, 8.0, 0.0, None)}))
+    lacks, claims = Lacks(registry), [(30.0, 40.0), (10.0, 40.0)]
+    lacks.note(1, dict.fromkeys([0, 1], Standing(True, False, 0, (0, fed), b"")), ())
+
+    def are_lacking():
+        maps = (squares.within(squares.squares_at(*np.array([at]).T), 0) for at in claims)
+        return [squares.overlap(lacks.places({}), squares.as_runs(each)) for each in maps]
+
+    near, far = (51.0, 9.0), (51.0, -30.0)
+    suspects = verdict(1, claims[0], heard=near, began=1), verdict(2, claims[1], heard=far, began=1)
+    lacks.note_suspects(outcome(suspects))
+    assert are_lacking() == [True, False]
+    lacks.note_suspects(outcome(changes=[change(1, "closed", near)]))
+    assert are_lacking() == [False, False]
 
 
 @pytest.mark.parametrize("lat", [-89.9, -60, 0.2, 47.5, 78.9, 86])

@@ -5,10 +5,13 @@ otherwise *owed* by each lagging log that it fed. A place lacks messages if it i
 
 - receivers that are owed by logs of two domains, since a message may have come to just those; or
 - a district where most receivers are held up on their way to nodes that are well.
+
+So does the place that a suspect aircraft claims, if it was last heard in one of those.
 """
 
 import math
 from collections.abc import Collection, Mapping
+from itertools import repeat
 from typing import Final
 
 import numpy as np
@@ -18,6 +21,7 @@ from skywatch.base.jit import Array
 from skywatch.base.spreading import failure_domains
 from skywatch.cluster.config import Layout
 from skywatch.cluster.registry import Registry
+from skywatch.core.engine.outcome import Outcome
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.roster import Feeding, decode_rows
 from skywatch.live.ingest.delays.congestion import TAIL_S
@@ -31,6 +35,8 @@ DISTRICTS_KM: Final = 100.0, 350.0
 MAJORITY: Final = 3
 """By which those held up in a district outnumber those on time. Lone slow feeders seldom do."""
 
+_CLAIM_KM: Final = 100.0  # a claim moves on while it is unheard
+_CLAIM_STANDS_S: Final = 1800.0  # as long as an unheard incident stays open
 _ROSTER_STANDS_S: Final = 3.0  # a node that hears nothing writes no entry to renew it
 
 
@@ -43,6 +49,7 @@ class Lacks:
         self._rosters: dict[int, tuple[float, bytes]] = {}  # by log, as are the next two
         self._gaps_s: dict[int, Array] = {}  # for how long each was uncovered while that log lagged
         self._owed: dict[int, Array] = {}
+        self._suspects: dict[int, tuple[int, int, float]] = {}  # squares heard and claimed; when
         self._queued_at: dict[int, float] = {}  # by receiver
         self._on_time = self._held_up = self._held_from_well = np.zeros(0, bool)
 
@@ -80,6 +87,20 @@ class Lacks:
             harmless_s = math.inf if n in lent else 0.0 if logs[n].is_draining else REDIAL_S
             self._owed[n] = uncovered | (gaps_s > harmless_s)
 
+    def note_suspects(self, outcome: Outcome) -> None:
+        """Call it for every committed tick, after `note`."""
+        rows = outcome.verdicts
+        rows = rows[np.isfinite(rows["route_true_lat"] + rows["route_lat"])]
+        heard = squares.squares_at(rows["route_true_lat"], rows["route_true_lon"]).tolist()
+        claimed = squares.squares_at(rows["route_lat"], rows["route_lon"]).tolist()
+        addresses = (rows["head"] & 0xFFFFFF).tolist()
+        self._suspects |= zip(addresses, zip(heard, claimed, repeat(self._now)), strict=True)
+        if closed := {int(it.aircraft, 16) for it in outcome.incidents if it.state == "closed"}:
+            since = self._now - _CLAIM_STANDS_S  # a standby may have missed a closing
+            self._suspects = {
+                a: it for a, it in self._suspects.items() if a not in closed and it[2] > since
+            }
+
     def places(self, domains: Mapping[int, str]) -> bytes:
         """The runs of those squares, as last noted. A log with no domain is on its own."""
         by_domain: dict[str | int, Array] = {}
@@ -90,7 +111,9 @@ class Lacks:
         if len(by_domain) < 2 and not len(queued):
             return b""
         reached = sum(_reach(self._squares_of(owed)).astype("u1") for owed in by_domain.values())
-        return squares.as_runs((reached > 1) | _reach(queued))
+        lacking = (reached > 1) | _reach(queued)
+        claims = [claimed for heard, claimed, _ in self._suspects.values() if lacking[heard]]
+        return squares.as_runs(lacking | squares.within(np.array(claims, np.int64), _CLAIM_KM))
 
     def _queued(self) -> Array:
         """The squares of receivers that are or just were held up with most of their district."""

@@ -219,6 +219,7 @@ class Scorer:
                             writer, due, node.now(), routing, report
                         )
                     publisher.add(writer.last, tick)
+                    lacks.note_suspects(tick.outcome)
                     with self._outliving("metrics"):
                         _count(tick.outcome.verdicts)
                     with self._outliving("tracing"):

@@ -221,6 +221,7 @@ class Standby:
                 self._effort.note(before, tick.progress, state.rerun_s)
                 logs = state.inputs.pacer.standings(tick.progress)
                 self.lacks.note(tick.progress.now, logs, lent_logs(self._node.newest_layout))
+                self.lacks.note_suspects(tick.outcome)
         await self._load(asking=False)
 
     async def _rest(self) -> bool:
