@@ -4,6 +4,7 @@ python benchmarks/judge_recording.py FOLDER
 """
 
 import sys
+from collections import deque
 from collections.abc import Iterator
 from importlib.util import find_spec
 from itertools import compress
@@ -54,6 +55,11 @@ def judge(folder: Path) -> None:
     """Leaves what `score` would, and the clocks that were in use at each of the `checks`."""
     given = np.load(folder / "recording.npz")
     model = Model.blank(make_sites(given["ids"].tolist(), *given["sites"]))
+    if "earlier" in given:
+        teacher = Pipeline(model)
+        deque(teacher.run([given["earlier"].view(FRAME)]), 0)
+        teacher.final_model().save(folder)
+        model = Model.load(folder)
     pipeline = BehindPipeline(model, float(given["cost"])) if given["cost"] else Pipeline(model)
     frames, clocks = given["frames"].view(FRAME), []
 

@@ -47,6 +47,7 @@ from skywatch.testbed.simulator.scenario import (
 from skywatch.testbed.simulator.simulation import START, Simulation
 
 _CHECK_EVERY_S = 5
+_MODEL_AGE_S = 1800
 _UNKIND = Scenario(
     hardships=("slips", "warming", "echoes", "sites"),
     other_frames=0.5,
@@ -61,6 +62,7 @@ class Trial(NamedTuple):
     scenario: Scenario
     starts_s: int = 0  # when Skywatch is switched on
     cost: float = 0.0  # the calibrator's seconds for each second of samples, if it is slow
+    learned_s: int = 0  # of other traffic, half an hour before, that its saved model is from
 
 
 def _coast(rng: np.random.Generator) -> Scenario:
@@ -96,6 +98,15 @@ def _cold_drags(rng: np.random.Generator) -> Trial:
     return Trial(world, int(rng.integers(20, 60)))
 
 
+def _far_sites(rng: np.random.Generator) -> Trial:
+    """So few aircraft pass that a site which is far out can fit them all."""
+    receivers, aircraft = int(rng.integers(18, 45)), int(rng.integers(60, 300))
+    world = replace(_UNKIND, coast_km=3600, receivers=receivers, aircraft=aircraft, duration_s=400)
+    hardships = *world.hardships[rng.integers(5) :], "blunders"
+    world = replace(world, hardships=hardships, attacks_per_minute=3)
+    return Trial(world, learned_s=int(rng.integers(60, 400) * (rng.random() < 0.5)))
+
+
 def _slow_calibrator(rng: np.random.Generator) -> Trial:
     world = replace(_UNKIND, receivers=1200, aircraft=1000, copies=15, duration_s=150, quiet_s=45)
     return Trial(replace(world, attacks_per_minute=20), cost=rng.uniform(1.05, 3))
@@ -111,6 +122,7 @@ FAMILIES = {
     "cheap-clocks": Family(_cheap_clocks, 35),
     "attack-edges": Family(_attack_edges, 50),
     "cold-drags": Family(_cold_drags, 370),
+    "far-sites": Family(_far_sites, 400),
     "slow-calibrator": Family(_slow_calibrator, 30),
 }
 
@@ -133,6 +145,8 @@ def run(python: Path | None, trial: Trial) -> tuple[Grade, Array]:
     with tempfile.TemporaryDirectory() as name:
         folder, (ids, *sites) = Path(name), simulation.listed
         given = {"frames": join(frames), "checks": list(checks), "cost": trial.cost}
+        if trial.learned_s:
+            given["earlier"] = _earlier_frames(trial)
         np.savez(folder / "recording.npz", ids=ids, sites=sites, **given)  # type: ignore[arg-type]
         if python:
             own_code = os.environ | {"PYTHONPATH": ""}
@@ -150,6 +164,12 @@ def run(python: Path | None, trial: Trial) -> tuple[Grade, Array]:
         if a["state"] == "opened" and a["incident"] in result.false_incidents
     ]
     return result, join([*map(compare, checks.values(), clocks, checks)])
+
+
+def _earlier_frames(trial: Trial) -> Array:
+    scenario = replace(trial.scenario, seed=trial.scenario.seed + 1, duration_s=trial.learned_s)
+    simulation = Simulation(scenario, START - _MODEL_AGE_S - trial.learned_s)
+    return join([second.frames for second in simulation])
 
 
 def _summary(total: Grade, compared: Array) -> dict[str, object]:

@@ -56,3 +56,11 @@ def test_poor_sites_are_listed_30_to_500_m_out():
     out_m = apart_m(*poor.listed[1:3], *plain.listed[1:3])
     for errors_m in out_m[out_m > 1], np.abs(poor.listed[3] - plain.listed[3])[out_m > 1]:
         assert len(errors_m) > 3 and 29 < errors_m.min() < errors_m.max() < 501
+
+
+def test_blunders_are_listed_30_to_100_km_out():
+    many = replace(PLAIN, receivers=300)
+    wrong, plain = Simulation(replace(many, hardships=("blunders",))), Simulation(many)
+    out_m = apart_m(*wrong.listed[1:3], *plain.listed[1:3])
+    assert 0.01 < np.mean(out_m > 1) < 0.25
+    assert 29e3 < out_m[out_m > 1].min() < out_m.max() < 101e3

@@ -8,6 +8,7 @@ How many suffer each hardship, and how badly, is drawn afresh for each world:
 | warming  | A counter's rate moves by up to 1 ppm in a minute or two, as when a fan starts. |
 | echoes   | From some bearings only a reflection is heard, 1 to 3 us late. |
 | sites    | A site and its height are each listed 30 to 500 m out. |
+| blunders | A site is listed 30 to 100 km out, as when it is given as the nearest city. |
 """
 
 import math
@@ -74,12 +75,32 @@ def _sites(
     world: np.random.Generator, _run: np.random.Generator, radios: Array, _duration_s: int
 ) -> list[Array]:
     rows = np.flatnonzero(_some(world, radios, 0.2, 1))
-    bearing, away_m = world.uniform(0, math.tau, len(rows)), log_uniform(world, 30, 500, len(rows))
-    lat, lon = radios["listed_lat"], radios["listed_lon"]
-    lat[rows], lon[rows] = np.round(towards(lat[rows], lon[rows], bearing, away_m), 6)
+    _mislist(world, radios, rows, 30, 500)
     higher_m = world.choice([-1, 1], len(rows)) * log_uniform(world, 30, 500, len(rows))
     radios["listed_alt_m"][rows] += higher_m.round()
     return []
 
 
-_HARDSHIPS = {"slips": _slips, "warming": _warming, "echoes": _echoes, "sites": _sites}
+def _blunders(
+    world: np.random.Generator, _run: np.random.Generator, radios: Array, _duration_s: int
+) -> list[Array]:
+    _mislist(world, radios, np.flatnonzero(_some(world, radios, 0.02, 0.2)), 30e3, 100e3)
+    return []
+
+
+def _mislist(
+    world: np.random.Generator, radios: Array, rows: Array, least_m: float, most_m: float
+) -> None:
+    bearing = world.uniform(0, math.tau, len(rows))
+    away_m = log_uniform(world, least_m, most_m, len(rows))
+    lat, lon = radios["listed_lat"], radios["listed_lon"]
+    lat[rows], lon[rows] = np.round(towards(lat[rows], lon[rows], bearing, away_m), 6)
+
+
+_HARDSHIPS = {
+    "slips": _slips,
+    "warming": _warming,
+    "echoes": _echoes,
+    "sites": _sites,
+    "blunders": _blunders,
+}

@@ -157,7 +157,8 @@ class Scenario:
     fading_db: _Amount = 4.0
     timestamp_noise: _Amount = 1.0  # times the usual
     clock_wander: _Amount = 1.0
-    hardships: tuple[Literal["slips", "warming", "echoes", "sites"], ...] = ()  # see hardships.py
+    # See hardships.py.
+    hardships: tuple[Literal["slips", "warming", "echoes", "sites", "blunders"], ...] = ()
 
     # The run.
     seed: _Count = 0
