@@ -1,12 +1,18 @@
-# In a regional drag at a cold start, some aircraft are `clean` just beyond their resolution
+# In a regional drag at a cold start, some aircraft are `clean` beyond their resolution
 
-**Open.** Found by `python -m benchmarks.unkind cold-drags --seed 190000`, at 2c769b21. Over all its worlds it is 1 spoofed message in 20,000, which is far inside the promised odds. But nearly all are in two coasts, where it is more than the promised 1 aircraft in 20.
+**Open** in a much smaller form. Found by `python -m benchmarks.unkind cold-drags --seed 190000`, at 2c769b21. In seeds 190016 and 190130, 13 of 136 spoofed aircraft were `clean` beyond their resolution, where d751e578 had none. At most 1 in 20 is promised.
+Fresh coasts showed worse at 24ade7bd: 29 of 133 aircraft in seed 720237, by up to 1.7 times their resolution.
 
-| seed | spoofed aircraft | that were ever so; in d751e578 | messages | median error; resolution, km |
-| --- | --- | --- | --- | --- |
-| 190016 | 53 | 4; 0 | 81 | 1.2; 1.1 |
-| 190130 | 83 | 9; 0 | 201 | 1.7; 1.6 |
+**Causes.**
 
-It was already so at dfd310e3. The cause is not traced. Our guess is that the dragged aircraft [teach the clocks their offset](late-district-believes-offset.md), and that the offset which they could hide is stated a tenth too small.
+1. The survey of sites followed the drag. It moved a dozen neighbours by about 500 m, all the same way, and called them proven to 50 m. It allows for an offset that all of a party's aircraft share, but this one covered only a stretch of the coast.
+2. Clocks that misfitted their teachers by 150 to 250 m still stated only the offset that a misfit of 150 m would hide.
+3. The resolution was the larger of the offset that the clocks showed and the one that they could have been taught. The error is their sum.
+4. The part of a taught offset that an aircraft could share was averaged over all directions. A chain of receivers passes on all of one that lies across it.
 
-Test, expected to fail: `test_a_coast_that_is_dragged_from_the_start_is_never_clean_beyond_its_resolution`, in tests/core/engine/test_open_bugs.py.
+**Fix.** Neighbours that a fit moves alike keep their listings, and the other three were put right. [The journal](../unproven-clocks-and-sites.md) has the figures and the cost.
+
+**What is left.** Where few aircraft join two groups of clocks, the gap between the groups can be twice the drag. Each clock states only what its own teachers could hide, and most of those never cross the gap.
+In seed 720277 the groups were 2 km apart, and 2 of 35 spoofed aircraft had three messages that were `clean` up to 6% beyond their resolution.
+
+Tests: tests/core/engine/test_unproven.py, which has that seed as an expected failure, and `test_nor_does_a_spoof_of_one_stretch_of_a_coast` in tests/core/learning/clocks/test_sites.py.

@@ -9,10 +9,8 @@ from skywatch.testbed.locards import read_sensors, read_sets
 from skywatch.testbed.simulator.simulation import START
 from tests.support.data import real_data
 
-BRIDGED = pytest.mark.xfail(reason="dragged-teacher-convicts", strict=True)
 
-
-@pytest.mark.parametrize("seed", [2206, 2210, 2274, pytest.param(2256, marks=BRIDGED)])
+@pytest.mark.parametrize("seed", [2206, 2210, 2274, 2256])
 def test_a_cold_start_during_a_drag_convicts_no_honest_aircraft_on_real_timing(seed, tmp_path):
     path = real_data("locards/crowd_30_min.csv")
     sites = read_sensors(path.with_name("sensors.csv")).sites

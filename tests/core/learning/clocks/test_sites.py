@@ -157,6 +157,20 @@ def test_a_spoof_of_every_aircraft_from_the_start_proves_no_wrong_site(offset_m)
     assert is_proven(world).mean() > 0.8 and np.median(errors_m(world)) < 30
 
 
+@pytest.mark.parametrize("seed", [5, 9])
+def test_nor_does_a_spoof_of_one_stretch_of_a_coast(seed):
+    world = World(seed, receivers=32, aircraft=200, side_m=1500e3)
+    world.site_m[:, 0] = world.listed_m[:, 0] = 750e3 + (world.site_m[:, 0] - 750e3) / 20
+    world.place_m[:, 0] = 750e3 + (world.place_m[:, 0] - 750e3) / 3
+    world.calibrator = ClockCalibrator(world.sites())
+    world.spoof_m[np.abs(world.place_m[:, 1] - 750e3) < 350e3, 0] = 500
+    for _ in world.seconds(60):
+        assert (errors_m(world)[is_proven(world)] < 200).all()
+    world.spoof_m[:] = 0
+    world.run(120)
+    assert is_proven(world).mean() > 0.7 and np.median(errors_m(world)) < 30
+
+
 @pytest.mark.parametrize("restarted", [False, True])
 @pytest.mark.parametrize("move_m", [400, 30e3])
 def test_a_proven_antenna_that_moves_is_surveyed_again(move_m, restarted):

@@ -44,8 +44,8 @@ _LEVEL: Final = 0.7  # a steeper line of sight says little of the site
 _UNNOTICED_M: Final = 150.0  # a misfit between aircraft that passes for their own errors
 _LEAST_UNNOTICED_M, _BEYOND_MISFIT = 90.0, 1.5  # if they are seen to agree better
 _UNNOTICED_SIGMAS: Final = 2.0  # and one that was learned as noise
-_USUAL_MISFIT_M: Final = 250.0  # beyond which an offset is already showing
-_MISFIT_GAIN: Final = 2.0
+_MISFIT_GAIN: Final = 2.0  # on any more, which is an offset that is already showing
+_USUAL_MISFIT_M: Final = 250.0  # of one message
 _WORST_MISFIT: Final = 4.0  # times the mean variance, so that a few spoofed aircraft count little
 _MOST_HIDDEN_M: Final = 1e6
 
@@ -129,7 +129,7 @@ def describe(vantage: Record, noise_m: float, clock: Record) -> None:
     misfit_m = math.sqrt(vantage.misfit_m2)
     passes_m = min(max(_BEYOND_MISFIT * misfit_m, _LEAST_UNNOTICED_M), _UNNOTICED_M)
     unnoticed_m = math.hypot(passes_m, _UNNOTICED_SIGMAS * noise_m)
-    unnoticed_m += _MISFIT_GAIN * max(misfit_m - _USUAL_MISFIT_M, 0.0)
+    unnoticed_m += _MISFIT_GAIN * max(misfit_m - _UNNOTICED_M, 0.0)
     spread = _least_spread(vantage.ee, vantage.en, vantage.nn)
     clock.hidden_m = min(unnoticed_m / spread, _MOST_HIDDEN_M)
 

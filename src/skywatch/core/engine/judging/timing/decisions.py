@@ -9,6 +9,7 @@
 |                          | the gap is vast and did not begin suddenly |
 | one receiver's fault     | it holds without any one. Or at most three hear it, none backs the |
 |                          | claim, and the gap is more than echoes and a wrong site explain |
+| sites that are far out   | the sites that are known show it by themselves, or its ranges meet |
 | a slip, beside an echo   | no clock slips often. Or it holds without any one, and is wide in |
 |                          | message after message, or its ranges meet |
 | a dragged teacher's      | it is growing, is wider than young clocks can have been taught, or |
@@ -59,7 +60,8 @@ class Case(NamedTuple):
     may_be_seam: bool
     taught_m: float  # the offset that its clocks could have been taught; 0 while its gap grows
     may_be_slip: bool  # one of its clocks slips often
-    needs_doubted_site: bool
+    may_be_far_sites: bool  # those of its sites that are known do not contradict the claim
+    needs_doubted_site: bool  # or are too few to confirm it
     is_unfeigned: bool  # it would hold without any three receivers
 
 
@@ -145,6 +147,8 @@ def _convicts(case: Case, grounds: int, shared: bool) -> bool:
     is_backed = case.backers > max(case.others, 2)
     taught_m = min(_TAUGHT_GAPS * case.taught_m, GROSS_M) * (is_backed and not case.is_unfeigned)
     if not lasted or case.is_astray or case.gap_m < max(_LEAST_GAP_M, taught_m):
+        return False
+    if case.may_be_far_sites and not placed:
         return False
     if case.without_any < 1.0:
         few = max(case.others, case.hearers) <= _FEW_HEARERS and not case.may_be_seam

@@ -23,7 +23,6 @@ from skywatch.core.model.clocks import (
 
 _HALF_SECTOR = math.pi / SECTORS
 _TOWN_M, _TOWN_SHARE = 30e3, 0.25  # the second of the distance between its furthest hearers
-_PASSING_M = 20e3
 _USUALLY_SUNK_M, _SUNK_GAIN = 400.0, 2.0  # the estimate falls short, as misfits pass for noise
 _FURTHEST_HORIZON_M, _MOST_DUCTED_M = 500e3, 250.0
 LASTING = 2.0  # on a variance that every message repeats, as the window expects most to average
@@ -73,7 +72,11 @@ def allow_for_heights(ranges: Rows[Range], count: int) -> None:
 
 @inner
 def known_sites_first(ranges: Rows[Range], count: int) -> int:
-    """Put the ranges whose sites the survey doubts last. Counts the others."""
+    """Put the ranges whose sites the survey doubts last. Counts the others.
+
+    Such a site may be any distance out, for only its listing keeps its covariance small. Its clock
+    takes up the error towards one aircraft, and a second leaves it anywhere along a curve.
+    """
     known = count
     for index in range(count - 1, -1, -1):
         if is_site_doubted(ranges[index].clock):
@@ -88,15 +91,6 @@ def are_proven(ranges: Rows[Range], count: int) -> bool:
     for entry in ranges[:count]:
         proven &= entry.clock.proof == Proof.PROVEN.value
     return proven
-
-
-@inner
-def may_have_passed(ranges: Rows[Range], count: int) -> bool:
-    """Whether it is so near a doubted site's listing that it may be beyond the true site."""
-    passed = False
-    for entry in ranges[:count]:
-        passed |= entry.distance_m < _PASSING_M and is_site_doubted(entry.clock)
-    return passed
 
 
 @inner

@@ -97,6 +97,4 @@ def wrong_site_m(ranges: Rows[Range], count: int, swing: float) -> float:
     if doubts.are_proven(ranges, count):
         return _PROVEN_SITE_M * swing
     untried = min(swing, doubts.least_tried(ranges, count))
-    if doubts.may_have_passed(ranges, count):
-        untried = max(untried, 1.0)
     return max(_WRONG_SITE_M * swing, UNTRIED_SITE_M * untried)

@@ -181,7 +181,8 @@ def _case_of(
     accusers = dissent.accusers(ranges[:count], disc) if _awaits_confirming(track) else 0
     is_vouched, vouched_wide_m = misfit.on_vouched_clocks(run, ranges, count, disc)
     site_m = errors.wrong_site_m(ranges, count, window.swing(track.window, ranges, count))
-    doubtful = gap.metres < errors.UNTRIED_SITE_M and _needs_doubted_site(ranges, count, disc)
+    known = _known_sites_against(ranges, count, disc)
+    doubtful = known < min(count, _KNOWN_SITES) and gap.metres < errors.UNTRIED_SITE_M
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)  # it aims them elsewhere
     is_located = agreeing >= max(5, count - count // 8)
     misfit.note_place(run, is_located or window.is_shifted(track.window))
@@ -210,6 +211,7 @@ def _case_of(
         may_be_seam=may_be_seam,
         taught_m=float(track.window.blind_m) * (not track.growing),
         may_be_slip=errors.any_slips_often(ranges[:count]),
+        may_be_far_sites=not known,
         needs_doubted_site=doubtful,
         is_unfeigned=misfit.is_unfeigned(run),
     )
@@ -221,15 +223,13 @@ def _awaits_confirming(track: Track) -> bool:
 
 
 @inner
-def _needs_doubted_site(ranges: Rows[Range], count: int, disc: honest.Disc) -> bool:
-    """Whether too few of the receivers whose sites are known contradict the claim."""
+def _known_sites_against(ranges: Rows[Range], count: int, disc: honest.Disc) -> int:
+    """How many of the sites are known, if those contradict the claim by themselves. Else 0."""
     known = doubts.known_sites_first(ranges, count)
-    if known == count:
-        return False
-    if known < _KNOWN_SITES:
-        return True
+    if known < 2:
+        return 0
     sums = rg.total(ranges, known)[0]
-    return not misfit.contradicts(sums, honest.best_in(disc, sums)[2])
+    return known * misfit.contradicts(sums, honest.best_in(disc, sums)[2])
 
 
 @inner

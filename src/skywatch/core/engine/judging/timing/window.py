@@ -25,6 +25,7 @@ class Window(Row):
     lag_s: Float32  # the mean age of its evidence then
     range_m: Float32  # typical of its latest message
     blind_m: Float32  # the error that its clocks could have been taught
+    blindest_m: Float32  # the same, if it lies the way that they see worst
     layout: Layout
     sums: Annotated[Grid[Float64], 1 + _LINKS, 7]  # the total, then each receiver's share
     receivers: Annotated[Rows[Int32], 1 + _LINKS]  # plus one, so that 0 is a free row
@@ -59,7 +60,7 @@ def absorb(
     time: float,
     disc: honest.Disc,
     honest_chi2: float,
-    blind_m: float,
+    blind_m: tuple[float, float],
 ) -> None:
     """Add a message, which leaves `honest_chi2` at the place in `disc` that fits it best."""
     count = len(ranges)
@@ -71,7 +72,8 @@ def absorb(
     newness = sums[6] / (sums[6] + fade * window.sums[0, 6])
     window.lag_s = (1.0 - newness) * (window.lag_s + step_s)
     window.range_m += newness * (rg.typical_m(ranges, count) - window.range_m)
-    window.blind_m += newness * (blind_m - window.blind_m)
+    window.blind_m += newness * (blind_m[0] - window.blind_m)
+    window.blindest_m += newness * (blind_m[1] - window.blindest_m)
     for row in range(1 + _LINKS):
         window.backs_s[row] -= step_s
         for column in range(7):
@@ -133,7 +135,7 @@ def assess(window: Window, disc: honest.Disc, near: honest.Disc) -> tuple[float,
     and one that is `near` its claim is too little out to be called spoofed.
     """
     inflation, whole = _inflation(window), _row(window, 0)
-    together, beyond, _ = _case(whole, inflation, disc, near)
+    together, beyond, _ = _case(whole, inflation, disc, near, window.blindest_m)
     enough = beyond / _STEADY_CHI2
     together = min(together, enough)
     against, resolution_m = math.inf, 0.0
@@ -143,10 +145,10 @@ def assess(window: Window, disc: honest.Disc, near: honest.Disc) -> tuple[float,
         sums = rg.add(whole, _row(window, row), -1.0)
         if sums[6] < 0.9:
             return together, 0.0, math.inf
-        case, beyond, seen_m = _case(sums, inflation, disc, near)
+        case, beyond, seen_m = _case(sums, inflation, disc, near, window.blindest_m)
         case = min(case, enough, beyond / _WITHOUT_ONE_CHI2)
         against, resolution_m = min(against, case), max(resolution_m, seen_m)
-    resolution_m = rg.unbent_m(max(resolution_m, window.blind_m), window.range_m)
+    resolution_m = rg.unbent_m(resolution_m, window.range_m)
     return together, against, resolution_m + mirror.image_m(window.layout, 0.0, 0.0)
 
 
@@ -210,11 +212,12 @@ def _further_m(clock: Record, claim: Point, rival: Point) -> float:
 
 @inner
 def _case(
-    sums: rg.Sums, inflation: float, disc: honest.Disc, near: honest.Disc
+    sums: rg.Sums, inflation: float, disc: honest.Disc, near: honest.Disc, blind_m: float
 ) -> tuple[float, float, float]:
     """The case that the claim is clearly shifted, or that nothing near it fits.
 
     Then the chi-square by which it is more than `near` out, and the error that is ruled out.
+    Clocks that were taught an offset of `blind_m` show only what a claim has on top of that.
     """
     east, north, free_chi2 = rg.solve(sums, FREE_M2)
     scatter = inflation * max(1.0, free_chi2 / sums[6])
@@ -230,7 +233,8 @@ def _case(
         honest_chi2 = min(honest_chi2, near_chi2)
         beyond = max((near_chi2 - free_chi2) / scatter, _STEADY_CHI2 * honest_chi2 / gross_chi2)
     case = max(shifted, honest_chi2 / gross_chi2)
-    return case, beyond, math.sqrt(offset_m2) + 2.5 * math.sqrt(rg.blur_m2(sums) * scatter)
+    unseen_m = max(2.5 * math.sqrt(rg.blur_m2(sums) * scatter), blind_m)
+    return case, beyond, math.sqrt(offset_m2) + unseen_m
 
 
 @inner

@@ -7,6 +7,7 @@ the listings tell the two apart: volunteers do not all make one mistake.
 from typing import Final
 
 import numpy as np
+from scipy.spatial.distance import cdist
 
 from skywatch.base.jit import Array
 from skywatch.core.learning.clocks.offsets.differences import observed
@@ -14,7 +15,7 @@ from skywatch.core.learning.clocks.offsets.fit import is_enough, shared_offset
 from skywatch.core.learning.clocks.sites.arrivals import Arrivals
 from skywatch.core.learning.clocks.sites.fit import Fit
 from skywatch.core.learning.clocks.sites.frames import apart_m, shifts_to
-from skywatch.core.learning.clocks.tracks import MAX_NOISE_M, MOVED, MOVED_M, points
+from skywatch.core.learning.clocks.tracks import MAX_NOISE_M, MOVED, MOVED_M, points, rounding_m2
 from skywatch.core.learning.clocks.window import Window
 from skywatch.core.model.clocks import Proof
 
@@ -27,6 +28,7 @@ _RESTLESS: Final = 1.5  # its noise among its neighbours, over that in a fit
 _SAME_SIGMAS: Final = 3.0
 _REFUTING_AIRCRAFT: Final = 5
 _CAREFUL_M: Final = 50.0
+_CARELESS_M: Final = 1000.0  # neighbours can share a larger mistake, by all naming one town
 _LIKELIER_NATS: Final = 6.0
 _PROOF_NATS: Final = 1.5  # so proven sites must come twice as near, which chance does not do
 
@@ -51,6 +53,30 @@ def is_spoofed(found: Fit, tracks: Array) -> bool:
     placed = (tracks["proof"] == Proof.PROVEN) | (tracks["moves"] > MOVED)
     explained = placed & _is_troubled(tracks)
     return shared or _are_many(is_strained(found) & ~explained, found)
+
+
+def is_moved_with_neighbours(found: Fit, listed: Array) -> Array:
+    """Which members the fit takes from their listings together, as a spoof of their area would.
+
+    The fit's own offset is one for the whole party, so it misses a spoof that covers only a part.
+    Each move is tried on ever more of the nearest members. If their mistakes are their own, it
+    seems `_LIKELIER_NATS` likelier at some point only once in 400 tries (Ville's inequality).
+    """
+    moves_m = shifts_to(points(listed), found.places)[:, :2]
+    nearest = cdist(found.places, found.places).argsort(axis=1, kind="stable")
+    careful_m = _CAREFUL_M + np.sqrt(rounding_m2(listed, 0.01))
+    own_m, left_m = np.hypot(*moves_m.T), cdist(moves_m, moves_m)
+    nats = _likelier_nats(own_m.clip(max=_CARELESS_M), left_m.clip(max=_CARELESS_M), careful_m)
+    np.fill_diagonal(nats, 0.0)
+    nats = np.take_along_axis(nats * np.isfinite(found.noise_m), nearest, axis=1).cumsum(axis=1)
+    shared = (nats.max(axis=1) > _LIKELIER_NATS) & (own_m > _OFFSET_M)
+    sharing = shared[:, None] & (np.arange(len(listed)) <= nats.argmax(axis=1)[:, None])
+    return np.asarray(np.bincount(nearest[sharing], minlength=len(listed)) > 0)
+
+
+def _likelier_nats(old_m: Array, new_m: Array, careful_m: Array | float = _CAREFUL_M) -> Array:
+    """Of a listing's being `new_m` out rather than `old_m`. Each size of mistake is as common."""
+    return np.asarray(2.0 * np.log((careful_m + old_m) / (careful_m + new_m)))
 
 
 def moves_a_site(found: Fit, tracks: Array) -> bool:
@@ -79,8 +105,7 @@ def contradicts_proof(found: Fit, tracks: Array) -> bool:
 def suits_listings_better(found: Fit, tracks: Array, listed: Array) -> bool:
     """Whether the fit needs clearly fewer or smaller mistakes than the published sites do."""
     new_m, old_m = (apart_m(points(listed), each) for each in (found.places, points(tracks)))
-    nats = 2.0 * np.log((_CAREFUL_M + old_m) / (_CAREFUL_M + new_m))
-    nats -= _PROOF_NATS * (tracks["proof"] == Proof.PROVEN)
+    nats = _likelier_nats(old_m, new_m) - _PROOF_NATS * (tracks["proof"] == Proof.PROVEN)
     told = is_sound(found) & (found.members["vague_m"] < np.abs(old_m - new_m))
     return bool(nats[told].sum() > _LIKELIER_NATS)
 

@@ -125,7 +125,9 @@ class SiteSurveyor:
     def _adopt(self, party: Party, found: Fit, tracks: Array) -> None:
         rows = found.members["receiver"]
         party.members, party.normal, party.pull = found.members, found.normal, found.pull
-        old, hosting, sound = tracks[rows], np.isin(rows, party.hosts), belief.is_sound(found)
+        led = belief.is_moved_with_neighbours(found, self._listed[rows])
+        old, hosting = tracks[rows], np.isin(rows, party.hosts)
+        sound = belief.is_sound(found) & ~led
         settled = hosting & sound & (tracks["moves"][rows] < MOVING)
         proof.publish(tracks, self._listed[rows], found, sound, settled)
         far = apart_m(points(old), points(tracks[rows])) > _BENDING_M
@@ -134,7 +136,7 @@ class SiteSurveyor:
                 each[hosting & sound] for each in (rows, found.lines, found.members["vague_m"])
             )
             proof.drop_bent_lines(tracks, rows, lines, vague_m)
-        party.dismiss(found.moved_m > MOVED_M)
+        party.dismiss(led | (found.moved_m > MOVED_M))
 
     def _listing(self, party: Party, tracks: Array, proven: Array, loose: Array | bool) -> Listing:
         rows, origins = party.members["receiver"], party.members["origin"]
