@@ -45,7 +45,8 @@ class Alerting:
         step.events.extend(findings.events)
         step.notices.extend(findings.notices)
         step.accounts.extend(findings.accounts)
-        self.unsaved = replace(step, spells=[*(step.spells or ()), *findings.spells])
+        assert step.spells is not None
+        step.spells.extend(findings.spells)
         self._events |= {name: (event, self._now) for name, event in findings.incidents.items()}
         self._strayed += findings.strayed
 

@@ -65,8 +65,8 @@ class Tenure:
         earlier = [max(number - round(UNSAVED_S / TICK_S), 0) for number in position.numbers]
         first = Watched(Position(position.generation, earlier), time - UNSAVED_S, time, time)
         self._alerting = Alerting(state, (step and step.watched) or first)
-        self._watcher = WatcherLink(node, self._alerting, jobs, self._take_report)
         self._reading = reading = Reading(node, position, self._wait, self._take)
+        self._watcher = WatcherLink(node, self._alerting, reading, jobs, self._take_report)
         async with asyncio.TaskGroup() as group:
             group.create_task(reading.run())
             for job, run in (
@@ -84,8 +84,8 @@ class Tenure:
         while len(self._alerting.unsaved.deliveries) >= MAX_UNSAVED:
             self._room.clear()
             await self._room.wait()
-        if self._reading and opens_incidents(excerpt):
-            await self._watcher.let_name(self._reading.position.generation, shard, excerpt.last)
+        if opens_incidents(excerpt):
+            await self._watcher.let_name(shard, excerpt.last)
 
     def _take(self, excerpt: Excerpt) -> None:
         for part in excerpt.parts:
@@ -112,11 +112,13 @@ class Tenure:
             if not (warnings := [*self._forecasts.values()]):
                 continue
             with self._jobs.owing(Job.WARNINGS):
-                self._forecasts, registry = {}, self._node.registry
+                registry = self._node.registry
                 if version != registry.version:
                     version, operators = registry.version, [*registry.operators.values()]
                     regions = await asyncio.to_thread(Regions, operators, regions)
                 self._alerting.warn(await asyncio.to_thread(addressed, warnings, regions))
+            done = set(warnings)  # newer ones may have come meanwhile
+            self._forecasts = {n: each for n, each in self._forecasts.items() if each not in done}
 
     async def _watch_coverage(self) -> None:
         gaps, regions = self._alerting.state.gaps, RegionCells()
@@ -133,12 +135,10 @@ class Tenure:
         saved, jobs = self._positions(reading), self._jobs.reached()
         while True:
             now, through = self._node.now(), reading.through
-            has_news = self._alerting.has_news
-            wait_s = NEWS_S if has_news else POSITION_STEP_S
-            is_due = (
-                has_news or self._positions(reading) != saved
-            ) and not time <= now < time + wait_s
-            if (is_due := is_due or self._news.is_set()) or not has_news:
+            has_news, has_moved = self._alerting.has_news, self._positions(reading) != saved
+            is_due = self._news.is_set() or (has_news and abs(now - time) >= NEWS_S)
+            is_due |= has_moved and now > time + POSITION_STEP_S
+            if is_due or not has_news:  # so all that the jobs have done will be in the log
                 jobs = self._jobs.reached()
             if is_due:
                 saved = self._positions(reading)

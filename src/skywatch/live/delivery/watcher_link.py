@@ -90,10 +90,16 @@ async def _end(process: asyncio.subprocess.Process) -> None:
 
 class WatcherLink:
     def __init__(
-        self, node: Node, alerting: Alerting, jobs: SideJobs, take: Callable[[Report], None]
+        self,
+        node: Node,
+        alerting: Alerting,
+        alerts: Reading,
+        jobs: SideJobs,
+        take: Callable[[Report], None],
     ) -> None:
         """`take` is given each report once `alerting` has learned of its findings."""
-        self._node, self._alerting, self._jobs, self._take = node, alerting, jobs, take
+        self._node, self._alerting, self._alerts = node, alerting, alerts
+        self._jobs, self._take = jobs, take
         self._parts: list[Part] = []
         self._size, self._patience_s = 0, HUNG_S
         self._answered = Position(-1, [])
@@ -101,8 +107,9 @@ class WatcherLink:
         self._due, self._turned = asyncio.Event(), asyncio.Event()
         jobs.through |= dict.fromkeys(_WATCHERS_JOBS, 0.0)
 
-    async def let_name(self, generation: int, shard: int, number: int) -> None:
+    async def let_name(self, shard: int, number: int) -> None:
         """Gives it a moment to find the events of the alerts up to this tick."""
+        generation = self._alerts.position.generation
         with contextlib.suppress(TimeoutError):
             began = self._asked_at or asyncio.get_running_loop().time()
             async with asyncio.timeout_at(began + NAMING_S):
@@ -140,7 +147,8 @@ class WatcherLink:
         assert watched
         if turn.now >= (marks[-1][0] + 1 if marks else 1):
             marks.append((turn.now, position))
-        while marks and marks[0][0] <= turn.judged - SAVED_WITHIN_S:
+        # A successor has only the incidents that alerts have opened, and must read the others.
+        while marks and marks[0][0] <= min(turn.judged, self._alerts.judged) - SAVED_WITHIN_S:
             passed, settled = marks.popleft()
             watched = replace(watched, position=settled, passed=passed)
         if skipped > max([watched.judged, *(until for _, until in watched.missed)]):
