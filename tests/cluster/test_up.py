@@ -71,7 +71,9 @@ def test_status_lists_every_process(cluster):
     assert {node["role"] for node in nodes} == set(Role)
     assert len({node["machine"] for node in nodes}) == 3
     children = psutil.Process(cluster.process.pid).children(recursive=True)
-    assert sorted(node["pid"] for node in nodes) == sorted(child.pid for child in children)
+    watchers = [int(node["facts"]["watcher_pid"]) for node in cluster.nodes(role="dispatcher")]
+    pids = [*(node["pid"] for node in nodes), *watchers]
+    assert sorted(pids) == sorted(child.pid for child in children)
     folders = [Path(node["data_dir"]) for node in nodes if node["data_dir"]]
     assert len(set(folders)) == len(folders)
     assert all(each.is_dir() and each.is_relative_to(cluster.folder) for each in folders)

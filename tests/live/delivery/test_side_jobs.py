@@ -198,7 +198,7 @@ async def test_alerts_go_on_while_the_watchers_process_is_stuck_and_it_is_replac
         return answer
 
     monkeypatch.setattr(Processes, "prepare", noting)
-    monkeypatch.setattr(rigs, "InProcess", lambda _: Processes())
+    monkeypatch.setattr(rigs, "InProcess", lambda _: Processes({}))
     monkeypatch.setattr(watcher_link, "HUNG_S", 1000)
     async with Rig.running() as rig:
         alerts = await Stream.open(gateway := await rig.gateway(), "alerts", 0)

@@ -15,7 +15,7 @@ MAX_LAG_S = 2.0
 
 
 async def run(node: Node) -> None:
-    async with contextlib.aclosing(Processes()) as processes:
+    async with contextlib.aclosing(Processes(node.facts)) as processes:
         await serve(node, processes)
 
 

@@ -51,7 +51,9 @@ class Hosts(Protocol):
 class Processes:
     """Keeps one started, since loading takes seconds, and a takeover has none to spare."""
 
-    def __init__(self) -> None:
+    def __init__(self, facts: dict[str, float | str]) -> None:
+        """`facts` are the node's, by which `status` lists the process."""
+        self._facts = facts
         self._spare: asyncio.subprocess.Process | None = None
 
     async def prepare(self) -> asyncio.subprocess.Process:
@@ -60,6 +62,7 @@ class Processes:
             self._spare = await asyncio.create_subprocess_exec(
                 *command, stdin=pipe, stdout=pipe, preexec_fn=dying_with_parent()
             )
+            self._facts["watcher_pid"] = str(self._spare.pid)
         return self._spare
 
     @contextlib.asynccontextmanager
@@ -75,6 +78,7 @@ class Processes:
         try:
             yield ask
         finally:
+            self._facts.pop("watcher_pid", None)
             await _end(process)
 
     async def aclose(self) -> None:
