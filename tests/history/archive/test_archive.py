@@ -35,6 +35,7 @@ from skywatch.history.models.versions import decode_stamp
 from skywatch.history.replay import tape
 from skywatch.history.replay.choosing import _ticks_by_engine, sample
 from skywatch.live.gateway.evidence import AFTER_S, read_evidence
+from skywatch.live.gateway.heard import Heard
 from skywatch.offline.views import views_sql
 from skywatch.storage.log import Trimmed
 from tests.cluster.released.samples import unpack
@@ -284,7 +285,7 @@ def test_an_old_incidents_evidence_comes_from_the_archive(run):
     async def story(rig):
         await asyncio.sleep(240)
         began = int(rig.now()) - 130
-        feed = SimpleNamespace(judged_through=rig.now, partial=lambda: False)
+        feed = SimpleNamespace(heard=lambda _: Heard(rig.now(), delayed=False, partial=False))
         gateway = SimpleNamespace(node=rig.nodes["b"], feed=feed)
         rig.registry.apply(Change(operators=OPERATORS))
         opened = SimpleNamespace(aircraft=f"{AIRCRAFT[0]:06x}", time=began)
