@@ -19,6 +19,7 @@ from tests.core.engine.test_no_fix import by
 from tests.core.intake.streams import START
 from tests.core.intake.test_fixes import BLANK, NO_FIX, VELOCITY, feed
 from tests.live.delivery.desk import Desk
+from tests.live.delivery.outcomes import EAST
 
 CROWD, GOOD, POOR = [0, 1, 2], 11, 16
 
@@ -112,3 +113,11 @@ def test_a_jam_inside_a_stall_of_every_line_is_one_event(victims):
     for event in events:
         told = event.spoofed_from - start, event.spoofed_until - start
         assert told == pytest.approx((30, 50), abs=5)
+
+
+def test_a_backlog_gives_no_spell_to_an_operator_who_has_only_some_of_its_hearers():
+    desk = Desk()
+    for outcome in outcomes(stalled(flight(NO_FIX), 20, 65)):
+        outcome.belated["route_true_lon"][outcome.belated["site"] == 0] = EAST[1]
+        desk.take(outcome)
+    assert [each.operators for each in desk.spells] == [{"west"}]

@@ -87,7 +87,10 @@ class Regions:
         )
         tracks = _routes(np.full(len(points), np.nan, _PLACES_ONLY), *_whose(points))
         tracks["route_lat"], tracks["route_lon"] = points["lat"], points["lon"]
-        tables = incidents, outcome.no_fix, tracks, outcome.degraded, outcome.belated
+        belated = outcome.belated.copy()  # its one hearer may be far from the aircraft's last fix
+        for name in ("route_true_lat", "route_true_lon"):
+            belated[name][np.isfinite(belated["route_lat"])] = np.nan
+        tables = incidents, outcome.no_fix, tracks, outcome.degraded, belated
         told = self._either_side(_routes(lost[[*PLACES]], lost["aircraft"], callsigns[1]))
         return Routes(self.recipients(claims), told, *map(self.recipients, tables))
 
