@@ -23,3 +23,16 @@ It costs 0.05 ms a tick with 4,500 feeds. Test: `test_a_receivers_further_connec
 **Still open.** Each node has its own allowance, until a quarantine reaches it, and the limits on copies are for each connection. Sharing between nodes would need the addresses in their reports,
 and even that would not stop a feeder that dials every node within the second between reports. So the bound must come from where all nodes' copies meet, in the shards. That is not built.
 `test_a_receivers_further_nodes_bring_no_further_allowances` is expected to fail.
+
+**How much it is.** `init` plans 2 or 3 nodes with feeders for up to 4,000 receivers, and 9 to 20 for 40,000 on 9 to 40 machines. The hash of addresses is public, so all of a flood can go to one scorer.
+At the 31 MiB an allowance that was measured above, that is about 95 MiB at peak and 620 MiB on 40 machines. It passes 200 MiB from seven nodes. It takes an enrolled UUID, which can be revoked.
+
+**It is not a limit.** No honest receiver meets 4,000 different aircraft on each of many connections at once, and a shard sees them all. Three ways were weighed, and none is built:
+
+| way | bound on one scorer | what stands in the way |
+| --- | --- | --- |
+| A shard counts each receiver's new addresses. | one allowance | Whether an aircraft is judged would depend on other aircraft, but a replay runs one alone, and the retention deletes the others. So each tick must list the pairs that it refused, and replays, standbys and second looks must all obey that list. |
+| A node splits its allowance by shard, with twice an even share for each. | about two allowances a connection, since the plan has as many shards as nodes | Four connections make that eight, or 250 MiB, so it gains nothing up to eight nodes. Sharing it between them would mean following the addresses of every busy honest receiver. |
+| A node grants little until reports show on how many others the receiver is. | still one small allowance a node | A burst of 4,000 is promised, and a backlog comes in a connection's first second. |
+
+The first is the cure.
