@@ -13,4 +13,8 @@ We first kept 30 s for each round. The same scene then passed in all four tries,
 
 **Still open.** In that scene `status` failed just after both backups, and many statuses had a flag, though no verdict took over 5 s. The fences probably cost distant writers their turns. That is untraced.
 
+A backup also starts again if a log is trimmed while it takes the ends, and gives up after 20 rounds, keeping the earlier backup. A busy cluster trims about every 30 s, so ends that always take longer would stop it.
+Only a simulation has shown that: `test_a_backup_ends_though_a_trim_comes_in_every_round` is expected to fail. Letting a spoiled round copy what is left did not help, since the next trim passed that too.
+Untried: copy entries while the ends are being taken, and drop those beyond them.
+
 **Test.** `test_many_distant_logs_take_no_longer_than_a_few` in tests/history/archive/test_backing_up.py.

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from contextvars import ContextVar
 from pathlib import Path
 from unittest import mock
 
@@ -17,6 +18,7 @@ from skywatch.history.archive.export import extent_of
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.opening import Archive
 from skywatch.history.archive.sources import Sources, Unavailable
+from skywatch.history.backups import making
 from skywatch.history.backups.making import copy_cluster
 from skywatch.history.backups.places import Backup
 from skywatch.history.backups.taking import take
@@ -206,6 +208,27 @@ def test_many_distant_logs_take_no_longer_than_a_few(run, backup, monkeypatch, c
                 assert saved.span("shard-0-5")
 
     run(story, shards=6)
+
+
+@pytest.mark.xfail(reason="far-centres-stop-backups", strict=True, raises=SkywatchError)
+def test_a_backup_ends_though_a_trim_comes_in_every_round(run, backup, monkeypatch):
+    last, is_backing_up = Readable.last, ContextVar("is_backing_up", default=False)
+
+    async def overtaken(log):
+        if log.name == "receptions-1" and is_backing_up.get():
+            first = await log.first()
+            while await log.first() == first:
+                await asyncio.sleep(1)
+        return await last(log)
+
+    async def story(rig):
+        await asyncio.sleep(100)
+        monkeypatch.setattr(Readable, "last", overtaken)
+        monkeypatch.setattr(making, "ROUNDS", 4)
+        is_backing_up.set(True)
+        await back_up(rig, backup)
+
+    run(story)
 
 
 @pytest.mark.parametrize("silent_s", [25, 1000])

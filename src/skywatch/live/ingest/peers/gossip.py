@@ -139,7 +139,8 @@ class Gossip:
 
         def is_doubled(hub: Connection) -> bool:
             rows = self._sending_on(hub, now)
-            twice = (np.bincount(sending)[rows] > 1) | (self.peers.elsewhere(rows, here=True) >= 0)
+            twice = np.isin(rows, np.flatnonzero(np.bincount(sending) > 1))
+            twice |= self.peers.elsewhere(rows, here=True) >= 0
             return 2 * int(twice.sum()) >= len(rows)
 
         hubs = self._feeders.roll.hubs
