@@ -9,7 +9,7 @@ Found by an independent test of the administrator's tools.
 **Fix.** Logs that do not refer to one another are asked together: a generation's shards, their checkpoints, and all reception logs. Each such round has 300 s (history/archive/ends.py), and its failure no longer blames the majority.
 The command still ends within about 30 s if the majority really goes.
 
-We first kept 30 s for each round. The same scene then passed in all four tries, in 18 to 31 s. But that left little slack, and a lost race is an answer, so the limit was raised.
+We first kept 30 s for each round. The same scene then passed in all four tries, in 18 to 31 s. But that left little slack, and a lost race is an answer, so the limit was raised. On busier cores the four then took 25 to 60 s.
 
 **Still open.** In that scene `status` failed just after both backups, and many statuses had a flag, though no verdict took over 5 s. The fences probably cost distant writers their turns. That is untraced.
 
