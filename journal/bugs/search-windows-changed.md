@@ -1,6 +1,6 @@
 # Searches by `since` and `until` changed their meaning in 0.6, with no upgrade step
 
-**Cured.** Found by an independent test of upgrades. So was the next: `export receptions` gained two columns that no document named, and two of `export verdicts` were put in the middle.
+**Cured.** Found by an independent test of upgrades. That also found that `export receptions` gained two columns that no document named, and two of `export verdicts` were put in the middle.
 
 **Cause.** The changelog was written from the features, and not from a comparison of answers.
 

@@ -17,10 +17,12 @@ from skywatch.core.engine.carryover import CARRYOVER, carryover_after
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import began_of
 from skywatch.core.intake.records import BACKLOG, empty_batch
+from skywatch.core.second_look import case
 from skywatch.core.second_look.case import Episode
 from skywatch.core.second_look.telling import cause_of, is_news
 from skywatch.offline.looking_back import LookingBack
-from tests.core.engine.stage import T0, Stage, cruise
+from tests.core.engine.stage import EVERYONE, HEAD, T0, Stage, cruise
+from tests.core.engine.test_late import ASIDE, hold
 from tests.live.delivery.outcomes import WEST, change
 
 SEEDS = range(*map(int, os.environ.get("SKYWATCH_SEEDS", "0:12").split(":")))
@@ -148,3 +150,14 @@ def test_a_look_names_a_false_message_though_an_honest_one_arrived_during_the_sp
         ]
     )
     assert cause_of(episode, issued) == ("its own", T0 + 140)
+
+
+@pytest.mark.xfail(reason="second-look-trickles", strict=True, raises=AssertionError)
+def test_a_look_proves_many_suspects_in_one_engine(monkeypatch):
+    stage, engines = Stage(), []
+    for head in range(HEAD, HEAD + 10):
+        stage.fly(0, 40, head=head).fly(60, 80, head=head)
+        hold(stage, 40, 60, 70, ASIDE, by=EVERYONE, head=head)
+    monkeypatch.setattr(case, "Engine", lambda: engines.append(1) or Engine())
+    stage.run()
+    assert len(stage.incidents) >= 10 > len(engines)

@@ -1,0 +1,7 @@
+# An event's details and report read every spell that it has had
+
+**Open.** Found by an independent test of limits. With 45,000 spells they took 0.4 and 0.8 s. A jammer that stays on for months should end in 503.
+
+**Cause.** Both are worked out afresh from the index. They now wait their operator's turn, but are not bounded.
+
+It has no test yet.
