@@ -10,4 +10,7 @@ An honest one counted as a second teacher, because one of its pegs lay where the
 
 **What is left.** Where only two aircraft join two groups of young clocks, the link can follow the dragged one. The honest one then gets an unconfirmed incident.
 
-Tests: tests/core/learning/clocks/test_line.py, test_misscaled.py and test_misleading.py. One real start in the last is expected to fail.
+The one real start that our tests had for that, seed 2256, passes since [clocks state the offset that their teachers' misfit shows](../unproven-clocks-and-sites.md). The rate was not measured again.
+Seed 720145 of `cold-drags` now shows it instead, three times, and did not at 24ade7bd. Its receivers are 140 km apart, and the dragged aircraft probably teach for longer before they are convicted.
+
+Tests: tests/core/learning/clocks/test_line.py, test_misscaled.py and test_misleading.py. Seed 720145 is expected to fail in tests/core/engine/test_unproven.py.

@@ -38,6 +38,12 @@ def test_a_site_that_is_listed_far_out_convicts_nobody(family, seed):
     assert grade.counts["true_incidents"]
 
 
+@pytest.mark.xfail(reason="dragged-teacher-convicts", raises=AssertionError)  # nor is this strict
+def test_a_sparse_coast_that_is_dragged_from_the_start_convicts_no_honest_aircraft():
+    grade, _ = unkind.run(None, unkind.trial_of("cold-drags", 720145))
+    assert not grade.false_incidents
+
+
 def test_a_chain_of_clocks_passes_on_all_of_an_offset_across_it():
     ranges = np.zeros(4, RANGE).view(np.recarray)
     ranges.east, ranges.north, ranges.weight = [0.1, 0.5, 0.5, 0.1], [1, 0.9, -0.9, -1], 1
