@@ -12,7 +12,7 @@ The gate judged a replica by its Raft log alone, and the keeper could only hand 
 **Cure.** A replica that is noted as damaged does not stand for election, and steps down if it leads (`server/candidacy.py`).
 
 - The gate notes any hole that Raft's log cannot fill, in the two blocks at each end of a lane, and on both sides of a missing block.
-- While any server is away, each keeper also asks its server every 2 s what it takes its lanes to hold. That is just what a copy would be told, so it finds a hole that arose or was copied while the server ran.
+- While any server is away, and for two minutes after its return, each keeper also asks its server every 2 s what it takes its lanes to hold. That is just what a copy would be told, so it finds a hole that arose or was copied while the server ran.
 
 | option | verdict |
 | --- | --- |
@@ -31,5 +31,6 @@ The damaged replica then led for three seconds, which lost nothing but left the 
 
 - If the only whole replica is too far behind to follow from the log, and all that have the newest records are damaged, the lane waits. Either leader would lose something. `--trust-disk` on a damaged one gives up the hole.
 - A hole that arises in a running leader takes some seconds to be noted. A loss needs the second replica to have copied it, and the third to leave, miss a snapshot and return, all before then.
+  The keepers once stopped looking as soon as the second was back, so a hole that the copy itself revealed could lie unnoted until the third had left. JetStream gives no way to check a lane before it copies it.
 
 Tests: tests/storage/log/test_damaged_leader.py, and the rule in test_candidacy.py.

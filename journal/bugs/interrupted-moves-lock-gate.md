@@ -1,6 +1,6 @@
 # A move that is interrupted twice can leave the gate shut with every node up
 
-**Open.** Found by a model of the gate. Nothing is lost, and `--trust-disk` ends the wait. It takes restarts with no [proof](../carrying-the-proof.md), so a loss of power amid a move, and then a second one or an old disk.
+**Limit,** and otherwise cured. Found by a model of the gate. Nothing is lost, and `--trust-disk` ends the wait. It takes restarts with no [proof](../carrying-the-proof.md), so a loss of power amid a move, and then a second one or an old disk.
 
 **Cause.** If a move of a replica is interrupted twice, or once with an old disk, the furthest log can name four members while others
 name three. It then needs two more to join, and those two would be a majority by their own logs. That happened in 18 of 8,000 [modelled runs](moved-replica-lets-old-disk-in.md) with
@@ -39,5 +39,17 @@ In the other two, and eight of the last row's nine, the lane takes writes. Only 
 
 **With five replicas** no run waited, of 8,000 on lanes that move. On lanes that grow and shrink between three and six members, 3 of 6,000 rough runs did. None lost a write.
 
-**Tests.** In tests/storage/log/test_admission_moving.py, `test_every_server_gets_in_though_the_furthest_replica_may_not_stand` is expected to fail, and
-`test_an_addition_that_the_furthest_member_lacks_is_not_waited_for` has the rule within a term. test_withholding.py has voting alone, and `test_all_get_in_though_only_the_added_replica_knows_of_a_move` in test_moving.py the real servers.
+**The added replica now decides.** Both rules for passing it over guessed from the others' voters, and so failed if one of those disks was empty. But its own log says exactly which entry added it.
+If too few others can have that entry for it to have been committed, the gate sets that replica aside. That replaced both rules. A replica that is in, and in the way, [starts again only to vote](../membership-by-voters.md).
+
+| option | verdict |
+| --- | --- |
+| Keep each move's intent on disk | The disk in doubt is the one that would have kept it. |
+| Count an empty disk as a log that does not name the added one | Unsafe. That member may have been dropped, and added again. |
+| Put the entry's position in every report | It needs a new format, and a running server does not know it. |
+
+**The limit.** One other member has the addition, and the added replica has more after it. Either that member is the old disk, and nothing was committed, or a third is, which led, stored a removal, and committed with the added one alone.
+The reports are the same, and JetStream will not let the added one stand, so the lane waits. The first model, whose histories are all of this kind, did that in 4 of 15,000 runs.
+
+**Tests.** In tests/storage/log/test_admission_moving.py, `test_every_server_gets_in_unless_an_addition_may_have_been_committed` allows no other wait, and `test_such_an_addition_must_be_waited_for` has the two worlds.
+test_withholding.py has voting alone, and `test_all_get_in_though_only_the_added_replica_knows_of_a_move` in test_moving.py the real servers.

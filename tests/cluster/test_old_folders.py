@@ -5,6 +5,7 @@ import contextlib
 import shutil
 import signal
 import struct
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -98,6 +99,16 @@ async def test_a_folder_learns_of_machines_that_it_refuses(growth, monkeypatch, 
         ):
             await hearsay.ask_for_layout(old)
         assert (old.supervisor.config.layout == growth.grown) != has_outlived_them
+
+
+@pytest.mark.parametrize("has_moved", [True, False])
+async def test_a_running_one_gives_way_only_once_its_replicas_have_moved(growth, has_moved):
+    """If machines were only added, it has the only data that there is."""
+    async with answering(growth.old) as old:
+        old.registry = SimpleNamespace(layout=growth.old.layout, refresh=lambda: asyncio.sleep(0))
+        old.hear(growth.grown if has_moved else growth.planned)
+        with pytest.raises(hearsay.SecondCluster if has_moved else TimeoutError):
+            await asyncio.wait_for(hearsay.exchange_layouts(old), 30 if has_moved else 1)
 
 
 async def test_a_machine_that_was_removed_is_told_so_and_is_not_believed(growth):

@@ -71,6 +71,7 @@ async def test_one_server_serves_over_tls_and_grows_to_three_machines_under_load
             assert {node["machine"] for node in grown["nodes"]} == {"m1", "m2", "m3"}
             assert grown["may_fail"] == 1 and grown["safe_to_restart"] == ["m1", "m2", "m3"]
             wait_until(lambda: not any(first.folder.glob(f"lodgers/*/{CONFIG_FILE}")))
+            wait_until(lambda: not any(first.folder.glob("data/lodgers/*")))
             run.enough.set()
 
         await run.play(disturb, ca=first.folder / "tls/ca.pem")

@@ -155,10 +155,8 @@ class World:
             if (leader := self.elect(group, present)) and self.write(group, leader, present):
                 if group == REGISTRY and (plan := self.next_plan()):
                     self.adopt(plan, present)
-                elif changed := self.next_member(group, leader, present):
-                    if group != META and changed not in self.members(group):
-                        self.store(changed, group, self.log(leader, group))  # copied, then added
-                    self.write(group, leader, self.some(present), [changed])
+                else:
+                    self.change_members(group, leader, present, self.some(present))
             for name in present:
                 if name in self.folders:
                     self.tidy(name)
@@ -192,6 +190,12 @@ class World:
         for name in filter(str.islower, sorted(plan.servers - self.folders.keys())):
             self.folders[name], self.withheld[name] = Folder(plan, {}), frozenset()
             self.earlier[name] = [self.folders[name]]
+
+    def change_members(self, group, leader, present, reached):
+        if changed := self.next_member(group, leader, present):
+            if group != META and changed not in self.members(group):
+                self.store(changed, group, self.log(leader, group))  # copied, and then added
+            self.write(group, leader, reached, [changed])
 
     def next_member(self, group, leader, present):
         """The server to add or to drop, if any."""
@@ -264,8 +268,9 @@ class World:
                     heard = present
                 is_done &= (is_saved := bool(leader and self.write(group, leader, heard)))
                 running = self.inside(group, heard)
-                if is_saved and group == META and (due := self.next_member(META, leader, running)):
-                    self.write(group, leader, heard, [due])
+                is_unfinished = group == META or (step > 100 and len(self.members(group)) % 2 == 0)
+                if is_saved and is_unfinished:
+                    self.change_members(group, leader, running, heard)
             if is_done:
                 return
         blank = {name for name in self.members(META) if not self.log(name, META)}
@@ -286,9 +291,8 @@ class World:
             len(self.members(META))
         )
         reports = membership.counted(reports, plan.access)
-        ends = {group: addition_of(name, log) for group, log in logs.items()}
-        additions = {group: end for group, end in ends.items() if end and withheld is None}
-        if void := membership.never_added(name, additions, reports):
+        void = membership.never_added(name, lambda group: addition_of(name, logs[group]), reports)
+        if void and withheld is None:
             self.folders[name] = Folder(plan, {g: it for g, it in logs.items() if g not in void})
             gates.clear()
             return

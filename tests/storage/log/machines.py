@@ -90,8 +90,8 @@ class _Disk:
             group: frozenset(map(peer_id, self.machine.cluster.members[group])) for group in groups
         }
 
-    def additions(self, _groups, _peer):
-        return {}
+    def addition(self, _peer, _group):
+        return None
 
     def lanes(self):
         return {group: group for group in self.machine.volume.logs}

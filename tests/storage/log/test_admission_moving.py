@@ -123,7 +123,7 @@ def crash_and_restart(
         if machine in joined:
             lane.drop_if_moved(machine)
         added = machine not in joined and addition_of(machine, lane.logs.get(machine, ()))
-        if added and names_voters and never_added(machine, {"x": added}, reports):
+        if added and names_voters and never_added(machine, {"x": added}.get, reports):
             del lane.logs[machine]
         elif withheld := joined.get(machine, frozenset("x")):
             kept = gates[machine].rule(reports, ["x"]).keeps(withheld)
@@ -174,7 +174,7 @@ def reports_of(logs):
 def test_an_addition_that_no_other_member_has_is_dropped(term):
     """B still names the members of the move before."""
     logs = {"a": (5, 9, "abc"), "b": (3, 4, "abce"), "c": (5, 8, "abc"), "d": (term, 10, "abcd")}
-    addition, reports = {"x": Position(term, 10)}, reports_of(logs)
+    addition, reports = {"x": Position(term, 10)}.get, reports_of(logs)
     assert never_added("d", addition, reports) == {"x"}
     assert not never_added("d", addition, reports | {"b": None})
     assert Admission("a").rule(reports | {"d": Report("", {}, id="d")}).withheld == set()
@@ -203,7 +203,7 @@ def test_such_an_addition_must_be_waited_for():
         lane.logs["d"] = [*before, addition, write]
         lane.acknowledged = lane.logs["d"] if old == "a" else before
         worlds.append({machine: lane.report(machine, None, True) for machine in four})
-        assert not never_added("d", {"x": Position(1, 3)}, worlds[-1])
+        assert not never_added("d", {"x": Position(1, 3)}.get, worlds[-1])
         with pytest.raises(AssertionError, match="voted away") if old == "a" else nullcontext():
             assert lane.elect(three)
     assert worlds[0] == worlds[1]

@@ -134,6 +134,25 @@ async def test_with_a_server_away_a_keeper_notices_records_that_go_untrimmed(ser
         assert disk.damaged() == ([] if is_trimmed else [LANE])
 
 
+async def test_a_keeper_also_notices_them_just_after_a_server_has_returned(servers):
+    disk = Disk(servers.data_dir("a"))
+    async with (
+        asyncio.timeout(180),
+        Store.connect(servers.access, "a") as store,
+        background(supervise(servers, "a")),
+    ):
+        await save(await store.ledger("alerts"), {}, 5)
+        await servers.healthy()
+        servers.freeze("c")
+        await until(lambda: not store.links.all["c"].linked)
+        servers.thaw("c")
+        await until(lambda: store.links.is_calm)
+        await servers.healthy()
+        await asyncio.sleep(5)  # so that the keeper's own links are calm too
+        await NatsLane(store.links, LANE).purge(6)
+        await until(disk.damaged)
+
+
 async def is_stuck(ledger):
     with suppress(TimeoutError):
         await asyncio.wait_for(ledger.last(), 12)  # longer than an election

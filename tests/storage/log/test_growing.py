@@ -8,7 +8,7 @@ from skywatch.storage.log.server import membership, standstill
 from skywatch.storage.log.server.admission import Admission, Report
 from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import Position
-from tests.storage.log.growing import outcome
+from tests.storage.log.growing import HalfGone, outcome, run
 from tests.storage.log.test_simulation import plant
 
 
@@ -17,11 +17,17 @@ def test_nothing_is_lost_and_every_server_gets_in():
     assert found.keys() <= {"well", "HalfGone"} and found["well"] > 950
 
 
+@pytest.mark.xfail(reason="removal-awaits-lost-disk", raises=HalfGone, strict=True)
+def test_a_disk_may_be_lost_just_as_a_server_is_removed():
+    for seed in range(1000):
+        run(seed)
+
+
 BUGS = {
     "voters that the layout lacks": ("Lost", membership, "**dict.fromkeys(sorted(unlisted)), ", ""),
     "machines that never ran": ("Stuck", membership, "if is_complete else", "if False else"),
     "removed machines": ("Stuck", membership, "access.former_names", "()"),
-    "an addition that failed": ("Stuck", membership, "if is_void(group, entry)", "if False"),
+    "an addition that failed": ("Stuck", membership, "and is_void(group, entry)", "and False"),
     "a server in the way": ("Stuck", standstill, "looks > LOOKS", "False"),
 }
 
@@ -31,6 +37,18 @@ def test_the_model_finds_a_gate_that_overlooks(bug, monkeypatch):
     expected, *edit = BUGS[bug]
     plant(monkeypatch, *edit)
     assert any(outcome(seed) == expected for seed in range(5000))
+
+
+def test_a_leader_that_is_ahead_in_a_busy_lane_is_soon_left_alone():
+    def reports(entries):
+        ends = {name: {"x": Position(1, entries + (name == "a"))} for name in "abcde"}
+        voters = {"x": frozenset(ends)}
+        return {name: Report("", ends[name], frozenset(), True, name, voters) for name in ends}
+
+    for later, is_possible in (5, True), (6, False):
+        watch = standstill.Standstill("a")
+        assert not watch.has_lasted(reports(5)) and not watch.has_lasted(reports(later))
+        assert watch.is_possible == is_possible
 
 
 def test_two_of_four_servers_vouch_for_no_third():

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import Layout, Machine
-from skywatch.cluster.health import MachineStatus
+from skywatch.cluster.health import STARTING, MachineStatus
 from skywatch.cluster.planning import changes, healing
 from skywatch.cluster.registry import Change
 from skywatch.cluster.right_of_way import RightOfWay
@@ -94,11 +94,10 @@ class Controller:
         """A machine that is leaving acts only if no other that stores can."""
         own, going = self._survey.supervisor.config.machine, changes.outgoing(layout)
         for name in sorted(layout.servers, key=going.__contains__) if store.bus.connected else ():
-            if own in (None, name):
+            is_linked = store.links.all[name].linked
+            if own is None or (own == name and is_linked):
                 return True
-            if store.links.all[name].linked and await self._survey.peers.answers(
-                layout.machine(name)
-            ):
+            if is_linked and await self._survey.peers.answers(layout.machine(name)):
                 break
         return False
 
@@ -115,7 +114,9 @@ class Controller:
         if not overdue and healing.is_at_rest(layout, receivers):
             self._at_rest = layout.version, registry.version
             return
-        alive = await self._ask(layout.known_machines)
+        # One that has never reached storage is given no server, and holds up no new layout.
+        answers = await self._ask(layout.known_machines)
+        alive = {name: its for name, its in answers.items() if STARTING not in its.problems}
         seen = healing.Sighting(alive, overdue, self._holding, receivers)
         if (after := healing.next_layout(layout, seen)) != layout:
             _log.info("changing the layout", lost=[*after.lost], left=healing.unfinished(after))

@@ -37,8 +37,7 @@ async def ask_for_layout(survey: Survey) -> None:
     Servers that need nobody else for a majority first wait to be called by any that they lack.
     """
     config = survey.supervisor.config
-    servers = map(config.layout.machine, config.layout.servers)
-    if config.machine and len({m.datacenter or m.lodges_with or m.name for m in servers}) == 1:
+    if config.machine and not config.own_machine.lodges_with and _is_in_one_place(config.layout):
         await asyncio.sleep(LISTEN_S)
     asking = (survey.peers.ask_machine(m, "/layout", Layout) for m in config.other_machines)
     for layout in await asyncio.gather(*asking):
@@ -89,6 +88,11 @@ def set_data_aside(config: Config) -> None:
     sync(kept, data)
 
 
+def _is_in_one_place(layout: Layout) -> bool:
+    servers = map(layout.machine, layout.servers)
+    return len({each.datacenter or each.lodges_with or each.name for each in servers}) == 1
+
+
 def _has_outlived_its_lodgers(config: Config, layout: Layout) -> bool:
     """Whether its log has only voters on this machine, which no removal could leave it with."""
     lodgers = {folder.name for folder in config.folder.glob(f"{LODGERS}/*")}
@@ -99,8 +103,10 @@ def _has_outlived_its_lodgers(config: Config, layout: Layout) -> bool:
 
 
 async def _denies(survey: Survey, heard: Layout) -> bool:
-    """Whether a majority of its own storage has never had that layout."""
-    if registry := survey.registry:
+    """Whether the replicas have moved on by that layout, and its own majority has never had it."""
+    own = survey.supervisor.config.layout
+    has_moved = any(heard.removed.get(name) != own.removed.get(name) for name in own.servers)
+    if (registry := survey.registry) and has_moved and _is_in_one_place(own):
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(MACHINE_TIMEOUT_S):
                 await registry.refresh()

@@ -1,6 +1,7 @@
 """Runs the supervisors of a machine's lodgers, whose folders are inside its own."""
 
 import contextlib
+import shutil
 import subprocess
 import sys
 import threading
@@ -44,3 +45,5 @@ def _keep(config: Config, name: str, ending: threading.Event) -> None:
                 pass
             process.terminate()
         ending.wait(_RESTART_S)
+    if not (folder / CONFIG_FILE).exists():  # other machines hold all that it did
+        shutil.rmtree(data, ignore_errors=True)

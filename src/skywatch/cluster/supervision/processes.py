@@ -229,12 +229,21 @@ class Child:
 
     async def _wait(self, pid: int, output: asyncio.StreamReader) -> int:
         await _keep_output(output, self._log_file)
-        return os.waitstatus_to_exitcode((await asyncio.to_thread(os.waitpid, pid, 0))[1])
+        _, status = await asyncio.to_thread(os.waitpid, pid, 0)
+        threading.Thread(target=_reap_group, args=(pid,), daemon=True).start()
+        return os.waitstatus_to_exitcode(status)
 
     def _set_pid(self, pid: int | None) -> None:
         self.pid = pid
         self.starts += pid is not None
         self._changed()
+
+
+def _reap_group(leader: int) -> None:
+    """A dead node's own children are adopted by this process, and would stay as zombies."""
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            os.waitpid(-leader, 0)
 
 
 async def _stop(pid: int, ended: asyncio.Task[int], grace_s: float) -> None:

@@ -52,6 +52,10 @@ class Report(NamedTuple):
         """Returns it with a promise to go after all others with a log, as a full disk must."""
         return self._replace(start=self.start.removesuffix(_LAST) + _LAST)
 
+    @property
+    def goes_last(self) -> bool:
+        return self.start.endswith(_LAST)
+
     def only_votes_in(self, group: str) -> bool:
         return self.is_in(group) and not self.is_in(CANDIDACY + group)
 
@@ -190,7 +194,7 @@ class Admission:
         # Where a replica is missing, any server that has none may be the one that lost it.
         queue = reports if len(members) < size else replicas
         # A replica's end stands still until it is in, so all servers agree on the order.
-        last = {m for m, theirs in reports.items() if theirs and theirs.start.endswith(_LAST)}
+        last = {m for m, theirs in reports.items() if theirs and theirs.goes_last}
         turns = {m: (m in held, m not in last, ends[m], m) for m in queue}
         for machine in sorted(queue, key=turns.__getitem__, reverse=True):
             report = reports[machine]

@@ -82,9 +82,8 @@ class Disk:
     def voters(self, groups: Iterable[str]) -> Voters:
         return {group: files.voters(self._groups / group) for group in groups}
 
-    def additions(self, groups: Iterable[str], peer: str) -> Positions:
-        found = {group: files.addition_of(self._groups / group, peer) for group in groups}
-        return {group: entry for group, entry in found.items() if entry}
+    def addition(self, peer: str, group: str) -> Position | None:
+        return files.addition_of(self._groups / group, peer)
 
     def noted_servers(self) -> frozenset[str]:
         return files.noted_voters(self._groups / META)

@@ -8,6 +8,7 @@ import os
 import secrets
 import time
 from contextlib import suppress
+from functools import cache, partial
 from pathlib import Path
 from typing import Final
 
@@ -20,7 +21,7 @@ from skywatch.storage.log.jetstream.lanes import NatsLane
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.placement import group_of, hand_over
 from skywatch.storage.log.server.admission import FEWEST, Admission, Report, Reports, Ruling
-from skywatch.storage.log.server.disk import META, Disk, Positions
+from skywatch.storage.log.server.disk import META, Disk
 from skywatch.storage.log.server.files import peer_id
 from skywatch.storage.log.server.guest_book import Signature, is_latest, left_proof
 from skywatch.storage.log.server.membership import among_voters, counted, never_added
@@ -90,7 +91,6 @@ class _Gate:
         self._witness = Witness(access, machine, disk)
         self._peers: list[Report] = []  # as they last answered
         self._said: str | None = None
-        self._additions: Positions | None = None
         disk.remove_unusable_files()
         self._tails = disk.tails({})
         positions, self._damaged = disk.positions(), disk.inspect()
@@ -107,6 +107,7 @@ class _Gate:
             voters=disk.voters(positions),
             lanes=frozenset(lane for group, lane in disk.lanes().items() if group in positions),
         )
+        self._addition_in = cache(partial(disk.addition, self.report.id))  # it reads the whole log
         if not self._left or not self._proof:
             self._witness.keep(self._proof)
 
@@ -187,9 +188,7 @@ class _Gate:
 
     def _drop_if_never_added(self, reports: Reports) -> None:
         """Raises _FolderChanged if it does."""
-        if self._additions is None:  # which takes another reading of the logs
-            self._additions = self._disk.additions(self.report.positions, self.report.id)
-        for group in never_added(self._machine, self._additions, reports):
+        for group in never_added(self._machine, self._addition_in, reports):
             if lane := self._disk.lanes().get(group):
                 self._disk.set_aside(lane)
         self.check_folder()

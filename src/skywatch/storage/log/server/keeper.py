@@ -49,6 +49,7 @@ _SCRUB_EVERY_S: Final = 24 * 3600
 _LANES_AT_ONCE: Final = 8  # proving that one is damaged is mostly waiting
 _LOOK_S: Final = 1.0
 _AGAIN_EVERY: Final = 40  # looks, or 10 s
+_RETURNING_S: Final = 120.0
 _BUSY_BYTES: Final = 16 << 10
 _BURSTY_BYTES: Final = 256 << 10  # in a look
 _MUTE_LOOKS: Final = 40  # 10 s or more; a replica that is current serves reads within 2 s
@@ -175,11 +176,15 @@ class Keeper:
                     await candidacy.step(self._system, server)
 
     async def look_for_holes(self) -> None:
-        """While another server is away, since it would copy any hole here on its return."""
+        """While another server is away, and while it may be copying lanes after its return.
+
+        A copy takes any hole with it, and is often what shows the leader that it has one.
+        """
         links, settled = self._store.links, dict[str, tuple[int, int]]()
         while True:
             await sleep_in_step(2 * _LOOK_S)
-            if links.is_calm or not self._system or self._is_copying():
+            calm_s = asyncio.get_running_loop().time() - links.changed_at if links.is_calm else 0
+            if calm_s > _RETURNING_S or not self._system or self._is_copying():
                 continue
             with suppress(*BROKEN):
                 for name, extent in (await extents(self._system, self._address.name)).items():

@@ -4,12 +4,12 @@ A layout only says where to look. It lists machines that have never run, and it 
 folder that holds it, which is the very thing that the gate doubts.
 """
 
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 from skywatch.base.spreading import majority
 from skywatch.storage.log.access import Access
 from skywatch.storage.log.server.admission import FEWEST, Report, Reports
-from skywatch.storage.log.server.disk import META, Positions
+from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import Position, peer_id
 
 
@@ -36,10 +36,12 @@ def among_voters(access: Access, voters: Container[str] | None) -> Access:
     return access._replace(servers=joined) if len(joined) >= FEWEST else access
 
 
-def never_added(machine: str, additions: Positions, reports: Reports) -> set[str]:
+def never_added(
+    machine: str, addition_in: Callable[[str], Position | None], reports: Reports
+) -> set[str]:
     """Returns the groups whose addition of this server was not committed, and now cannot be.
 
-    `additions` has that entry, where it is the last change of members in this server's log.
+    `addition_in` gives that entry, if it is the last change of members in this server's log.
     JetStream lets no such replica stand, so if it is the furthest its group has no leader. But it
     holds nothing that the others lack and that was acknowledged, so it can go.
     """
@@ -51,9 +53,10 @@ def never_added(machine: str, additions: Positions, reports: Reports) -> set[str
         return end >= entry and (is_named or end.entries > entry.entries)
 
     def is_void(group: str, entry: Position) -> bool:
-        others = [by_id.get(voter) for voter in own.voters[group] - {own.id}]
+        others = [by_id.get(voter) for voter in own.voters.get(group, ()) if voter != own.id]
         having = sum(not its or may_have(its, group, entry) for its in others)
         forgetful = len(others) - majority(len(others))  # as many as may be on old disks
         return len(others) >= FEWEST and 1 + having + forgetful < majority(1 + len(others))
 
-    return {group for group, entry in additions.items() if is_void(group, entry)}
+    likely = (group for group, end in own.positions.items() if is_void(group, end))
+    return {group for group in likely if (entry := addition_in(group)) and is_void(group, entry)}

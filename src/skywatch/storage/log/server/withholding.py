@@ -108,7 +108,7 @@ async def rejoin(
                 if kept != withheld:
                     await free_all_but(kept, access, machine, server)
                 yield ruling.obstacle
-            elif standstill.looks:
+            elif standstill.is_possible:
                 yield None
             else:
                 return
