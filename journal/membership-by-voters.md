@@ -11,7 +11,13 @@ tests/storage/log/growing.py lives through a history: one server to three, three
 Then some or all lose power, and a machine comes back on its folder, or only its data, from any earlier moment. With five replicas, two do. Those that could vote a write away often start first, and newer layouts spread only at the end.
 It runs the production rules, at about 60 runs a second on a core. Orderly stops are in the older model, test_orderly_stops.py, which has the proofs and the guest book.
 
-SWEEP
+| rules | runs | lost a write | waited for good | [a disk was lost during a removal](bugs/removal-awaits-lost-disk.md) |
+| --- | --- | --- | --- | --- |
+| 24ade7bd's | 2,000 | 1 | 394 | 39 |
+| today's, on fresh seeds | 60,000 | 0 | 0 | 992 |
+
+An earlier 30,000 had 4 waits. One was a fault of the new rules, since cured, and two came of the model's never finishing a move. The fourth was an old disk during a removal, with an addition pending, which can still happen.
+The last column is large because the model lingers in a state that lasts seconds.
 
 It took three tries to make the model unkind enough. With victims and absentees drawn evenly, it lost a write to the old layout once in 4,000 runs, since that needs one particular machine and two others with their proofs.
 
