@@ -23,7 +23,7 @@ A late verdict is *hidden* if any status meanwhile was not `delayed`, unless it 
 | Save operators in the tick, not places | Routes and the coverage map ask about places. |
 | A roster in every entry | It is 7.9 kB for each of 24 nodes with 60,000 receivers, and goes to every shard. |
 | An entry just for a roster | Tried. An idle node then wrote to the disks, and six tests objected. Now a roster stands for 3 s, and any receiver may feed a node that has none. |
-| Call any silent district delayed | The end of a recording, or a quiet night, looks the same. Only a busy feed that stops at once counts, and only while most of its node's go on. |
+| Call any silent district delayed | The end of a recording, or a quiet night, looks the same. Only a busy feed that stops at once counts, and only while most of the network's go on. We first asked that of each node, which hid a stall where one node had mostly that region's feeders. |
 | A share of a district, such as a quarter | Where 15% drop out by chance, small districts pass that often. Those held up must outnumber the others by three. |
 | Count over a map of the world | Tried. With 1% of feeders late it cost 12 ms a tick at peak. Searching sorted squares costs 0.3 ms. |
 
@@ -47,5 +47,6 @@ Another world was the check's own error: it counted a copy that a crashed node n
 
 - A spoof that begins while its hearers are held up, and claims a place far from them. It could claim any place, so only delaying every operator would cover it.
 - Late feeders that are a minority of their district, and feeds that stall before they have sent for 10 s, or for over two minutes.
+- A stall that answers probes and takes every feed of a node, which then writes no entry; or most feeds of the network.
 - A plain feeder that leaves two frozen nodes within 15 s. What they hold is late under `partial`, until they return.
 - It is needlessly `delayed` for up to 700 km around a lack. With two domains out, a scorer that started afterwards has no roster of theirs, and counts every receiver that is not connected.

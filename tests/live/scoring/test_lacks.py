@@ -20,7 +20,7 @@ def delayed(world, since_s, until_s):
     return np.mean([[status.delayed for status in each] for each in span], axis=0).tolist()
 
 
-@pytest.mark.parametrize("seed", [*range(4), 1058, 1063, 1071, 2013])
+@pytest.mark.parametrize("seed", [*range(4), 1058, 1063, 1071, 2013, 3279])
 def test_no_late_verdict_is_hidden_and_few_statuses_are_needlessly_delayed(seed):
     counts = World(seed).run().count_up()
     assert counts["hidden"] == 0
@@ -34,6 +34,12 @@ def test_a_queue_in_front_of_one_region_shows_there_alone(kind):
     assert counts["late"] > 20 and counts["hidden"] == 0
     assert delayed(world, 5, 20) == [0, 0, 1, 0, 0]
     assert not any(delayed(world, 35, 60))
+
+
+def test_a_whole_crowd_that_falls_silent_delays_nobody():
+    """That is how a recording ends."""
+    world = World(1, [Fault("stall", n, BEGAN, BEGAN + 99) for n in range(REGIONS)]).run()
+    assert not any(delayed(world, 0, 60))
 
 
 def with_two_nodes_cut():

@@ -119,6 +119,8 @@ class Lacks:
         """The squares of receivers that are or just were held up with most of their district."""
         rows = np.flatnonzero(self._held_from_well)
         doubted, held_up = map(self._squares_of, (self._held_from_well, self._held_up))
+        if len(doubted) > np.count_nonzero(self._on_time):
+            return doubted[:0]  # the sky has emptied, since nodes would notice so large a queue
         for km in DISTRICTS_KM if len(held_up) >= MAJORITY else ():
             counts = squares.count_near(doubted, held_up, km)
             if len(many := np.flatnonzero(counts >= MAJORITY)):

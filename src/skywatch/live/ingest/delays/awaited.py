@@ -40,12 +40,12 @@ class Awaited:
             PartitionProbe(feeders),
             Resends(sending),
         )
-        self._congestion, self._flows, self._is_cut = Congestion(), Flows(), False
+        self._congestion, self._flows = Congestion(), Flows()
 
     def note_silences(self, cluster_time: float, *, connected: bool) -> None:
         """Call it each tick, before the sockets are read. `connected` is to a majority."""
         self._resends.note_clock(uptime(), cluster_time)
-        self._is_cut = bool(cut_s := self._probe.cut_for_s())
+        cut_s = self._probe.cut_for_s()
         self.on_beast = self._resends.are_awaited(uptime(), connected=connected, cut_s=cut_s)
 
     def note_sweep(self, sweep: Sweep, batch: Batch, *, records: bool) -> None:
@@ -61,15 +61,12 @@ class Awaited:
         self.held_up = self._held_up(now)
 
     def _held_up(self, now: float) -> Array:
-        """If most stop and still answer probes, the sky has emptied. A few may be in a queue."""
         batcher = self._batcher
         feeds, receivers = batcher.feeds.all_open()
         if batcher.is_thawing:
             return receivers
         stopped = self._flows.stopped(feeds, now, self._congestion.were_late(receivers))
         sending = self._flows.sending(feeds, now)
-        if len(stopped) > len(sending) and not (self.on_beast or self._is_cut):
-            stopped = stopped[:0]
         silent, others = map(batcher.feeds.receivers.take, (stopped, sending))
         silent = silent[~np.isin(silent, others, kind="table")]  # it may have dialled again
         awaited = np.array([*self._resends.receivers, *self.spools.left], np.int64)
