@@ -14,3 +14,6 @@ The test before it gives the crowd its zeros, and every true message is then `cl
 
 **The two worlds** are now staged, in `test_a_feeder_that_is_ahead_of_a_crowd_with_no_counters_gets_no_second_seq_and_no_alert`, which replaces the expected failure.
 Each message has one verdict and nobody is alerted, which is safe in both. With zeros, the crowd's prompt counters [prove another sending](../counting-and-proof.md).
+
+**That answer was not safe in both.** An independent review ran the guess 15 s ahead: verdicts stopped while the crowd went on, and `lost` came 5 s before its last copy. Any live copy now puts off `lost`, and the crowd's copies get a late verdict every 2 s.
+See [doubt and silence](../doubt-and-silence.md), and `test_nor_does_it_silence_the_crowd` in tests/core/engine/test_silence.py. If the crowd is believed to be behind, [only `lost` is put off](unproven-feeds-silent.md).

@@ -1,6 +1,6 @@
 # Laps of a looping claim get no verdict, if they wait at a paused ingest node
 
-**Open.** That is so only for a first repeat after over 720 copies that a backlog alone brings, from a receiver that missed the last numbered message. Found by an independent test of the engine's latest changes, on 65073f0. It breaks the promise that equal bytes get as many verdicts as one counter shows sendings.
+**Cured** by the last fix below. It was in the end only for a first repeat after over 720 copies that a backlog alone brings, from a receiver that missed the last numbered message. Found by an independent test of the engine's latest changes, on 65073f0. It breaks the promise that equal bytes get as many verdicts as one counter shows sendings.
 
 Twenty aircraft are spoofed onto circles of 10 s. All 14 receivers have counters, hear 45% of the messages, and feed one node, which is paused for 25 s. 21 verdicts were short of what one receiver had shown.
 With `--control`, which pauses nothing, none was. On 6401dd8, 4 were. In `score`, sendings with no verdict rose from 75, on 56a4659 and 6401dd8, to 156.
@@ -44,3 +44,5 @@ A stalled stream's ordinary copies are all from after it, and a second connectio
 The model now says until when couplings bore each zero out, in steps of 16 s. A backlog's counter is believed about bytes from before then, at no cost to other copies. The test passes, once its model says so.
 
 **Still open** for a counter that has no zero, or that was last borne out within 19 s of the first lap. No simulated world has shown either. The expected failure is that same test with no `borne_until`.
+
+**Ninth fix.** A hearer's [pace](../doubt-and-silence.md) is that memo, kept for one message in eight so that it costs little. It needs no zero, and the expected failure passes.

@@ -1,6 +1,6 @@
 # With no counters, bytes that come back with others in between are short of a verdict
 
-**Open** for a loop, until some source has counted a lap of it. Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
+**Cured** where it left an aircraft silent, but for [feeds that may be slow](unproven-feeds-silent.md). Found by an independent test of the core, on 4c47b90, with no fault. It broke the earlier promise that equal bytes get as many verdicts as one connection shows sendings.
 
 Forty aircraft hover, and their fixes wobble by 6 m. Each of 14 receivers with no counter hears half of the messages. Of 9,159 messages, two runs were 8 and 7 verdicts short.
 None was when the fixes stood still, or when the receivers had counters. Frozen or hovering aircraft whose altitude flickers by one step were 12 short in a world of 32,580 messages.
@@ -41,3 +41,6 @@ Any hovering aircraft's old bytes, wherever they were from, gave 12 spare verdic
 **Open** for a loop's first lap, if only new hearers bring it. That is 687 copies in those worlds. We tried a late verdict whenever the track was coming round to the bytes' place.
 In five of the worst worlds that took 495 copies to 419, since feeds that are far behind leave no track to go by. It also gave ten spare verdicts on aircraft that repeated nothing, so it was not kept.
 The checker counts these copies apart, under a ceiling. test_recurrence.py stages both worlds, and the lap is an expected failure in test_open_bugs.py.
+
+**Last fix.** A first lap's copy gets a late verdict if its aircraft has had none for 2 s: see [doubt and silence](../doubt-and-silence.md). The expected failure passes, and has become a case of the test that stages both worlds.
+While the aircraft has other verdicts, such bytes still get none of their own until a lap is counted.

@@ -364,8 +364,8 @@ COSTS = {
         where counted and time not between sent - 1 and sent + least_s + 1""",
     "late": "from verdicts where seq is null",
 }
-"""Less is better, and test_mixed_faults.py caps each. The interface allows all but the first, which
-is journal/bugs/wobbling-repeats-unjudged.md. See `heard_again` in test_recurrence.py.
+"""Less is better, and test_mixed_faults.py caps each. The first is of bytes alone, whose aircraft
+mostly has other verdicts. `silence` above allows no such case for an aircraft.
 """
 GAINS = {
     "messages": "from sent",

@@ -41,7 +41,7 @@ def uncompiled_rows_read(axis, size):
     )
 
 
-@pytest.mark.parametrize("axis", ["backlog"])
+@pytest.mark.parametrize("axis", ["backlog", "passed_backlog"])
 def test_three_times_the_input_costs_little_more_for_each_reception(axis):
     assert uncompiled_rows_read(axis, 1800) < 1.5 * uncompiled_rows_read(axis, 600)
 

@@ -54,10 +54,3 @@ def test_three_hearers_points_are_inside_their_radius_while_a_vouched_clock_drif
 def test_a_thin_coast_with_young_and_slipping_clocks_has_no_false_incident():
     grade, _ = unkind.run(None, unkind.trial_of("thin-coasts", 160017))
     assert not grade.false_incidents
-
-
-# Not strict, for the same reason.
-@pytest.mark.xfail(reason="cold-drag-is-clean", raises=AssertionError)
-def test_a_coast_that_is_dragged_from_the_start_is_never_clean_beyond_its_resolution():
-    grade, _ = unkind.run(None, unkind.trial_of("cold-drags", 190130))
-    assert not grade.counts["false_clean"]

@@ -133,6 +133,7 @@ def _judge_if_next(
     verdict, entry = out.verdicts[row], work.entries[0]
     chains.remember(sky, aircraft, chains.NUMBERED, verdict, message.claim.time, tick.now, entry)
     outvoting.note_numbered(aircraft, tracks, message, tick.now)
+    ordering.note_numbered(aircraft)
     _note_last(aircraft, message, tick.issued)
     precedence.note_last_copies(aircraft, message, sky.copies)
     return 0.0

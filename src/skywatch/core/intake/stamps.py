@@ -82,6 +82,12 @@ def split(recorded: Array) -> tuple[Array, Array]:
 
 
 @inner
+def whole_hash(recorded: int) -> int:
+    """A stamp without its age, or 0 unless it covers as many positions as any can."""
+    return recorded % _AGE_STEP * (recorded & WHOLE != 0)
+
+
+@inner
 def agree(one: int, other: int) -> bool:
     """Whether two stamps can be of one reception. A missing one agrees with any."""
     return not (one and other and (one ^ other) & (_top_bit(min(one, other)) - 1))

@@ -8,7 +8,15 @@ import numpy as np
 from skywatch.base.jit import Array, Record, inner, kernel
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import DOUBLED, Copy
-from skywatch.core.engine.sequencing import dating, pools, precedence, proofs, redating, tags
+from skywatch.core.engine.sequencing import (
+    dating,
+    ordering,
+    pools,
+    precedence,
+    proofs,
+    redating,
+    tags,
+)
 from skywatch.core.engine.sequencing.context import Feed, Sky, Tick, Work
 from skywatch.core.engine.sequencing.identity import hearers, registers, repeats
 from skywatch.core.engine.sequencing.identity.matching import match, plain_match
@@ -89,6 +97,8 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
         if not held and message.count < room:
             _join(message, sky, reception, flags, feeds)
             message.share = max(message.share, share)
+            if reception.receiver < len(feeds):
+                ordering.note_hearer(aircraft, feeds[reception.receiver], reception.lag_s)
             if reception.receiver < len(feeds) and (message.registered or not message.judged):
                 copy = sky.copies[message.copies + message.count - 1]
                 measured = abs(reception.lag_s - lag_s) < SAME_S

@@ -11,10 +11,11 @@ from typing import Final
 from skywatch.base.jit import Array, inner
 from skywatch.base.rows import Rows
 from skywatch.core.engine.sequencing import precedence, proofs
-from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Sky
+from skywatch.core.engine.sequencing.context import UNKNOWN_SPREAD_S, Feed, Sky
 from skywatch.core.engine.sequencing.position.tracks import is_established
 from skywatch.core.engine.sequencing.records import (
     GATHERING_S,
+    LONGEST_BATCH_S,
     NONE,
     SETTLE_S,
     UNKNOWN_AGE_S,
@@ -39,6 +40,7 @@ _BURST_S = 0.15  # stalled feeds that recover together do so within this
 _LONE_WAIT_S = 0.6
 _SOONER_S = 0.3
 _YOUNG_JUMP_S = 12.0
+_FADING = 0.98  # with each message
 
 
 @inner
@@ -70,7 +72,8 @@ def ready_at(sky: Sky, slot: int, message: Message, open_: Array) -> float:
     if gap_s > _NO_ROOM_S:
         ready = max(ready, message.arrived + _BURST_S)
         if not _is_urgent(aircraft, tracks, message):
-            ready = max(ready, min(message.first_seen + _HOLD_S, all_in_at(message)))
+            gap_in_at = max(message.first_seen + _HOLD_S, sent - _SOONER_S + aircraft.slowest_s)
+            ready = max(ready, min(gap_in_at, all_in_at(message)))
     if message.corroborated:
         return ready
     usual = message.fit != NONE and tracks[message.fit].well_heard > 0.8
@@ -83,6 +86,18 @@ def ready_at(sky: Sky, slot: int, message: Message, open_: Array) -> float:
             elif later.third != NONE:
                 gives_up = min(gives_up, later.first_seen + _HOLD_S)
     return max(ready, gives_up)
+
+
+@inner
+def note_hearer(aircraft: Aircraft, feed: Feed, lag_s: float) -> None:
+    """Of a copy that has joined an open message. A gap is held open for the slowest such feed."""
+    if feed.footing == Footing.STEADY.value and feed.delay_s < SETTLE_S:
+        aircraft.slowest_s = max(aircraft.slowest_s, feed.delay_s + min(lag_s, LONGEST_BATCH_S))
+
+
+@inner
+def note_numbered(aircraft: Aircraft) -> None:
+    aircraft.slowest_s *= _FADING
 
 
 @inner

@@ -174,6 +174,8 @@ def is_overtaken(
     """
     if _follows_all(aircraft, message):
         return False
+    if message.stamp.clock and _is_before_any_open(aircraft, message, sky):
+        return True
     passes = message.first_seen + TOGETHER_S <= aircraft.latest_seen
     if order < 0 or (passes and not _is_sure(aircraft, message, order)):
         return True
@@ -256,6 +258,21 @@ def note_further_copy(aircraft: Aircraft, reception: Record) -> None:
     copy.id, copy.receiver, copy.connection = reception.id, reception.receiver, reception.connection
     copy.heard, copy.lag_s, copy.flags = reception.server_time, 0.0, reception.flags & BACKLOG
     copy.reading_s, copy.counter = math.nan, reception.clock & 0xFFFF_FFFF
+
+
+@inner
+def _is_before_any_open(aircraft: Aircraft, message: Message, sky: Sky) -> bool:
+    """Whether a counter puts it before a numbered message, by all the copies that has by now."""
+    own, index = sky.copies[message.copies : message.copies + message.count], aircraft.newest
+    for _ in range(min(aircraft.open, _VOTERS)):
+        other = sky.messages[index]
+        if other.judged and other.receiver_bits & message.receiver_bits:
+            others = sky.copies[other.copies : other.copies + other.count]
+            apart_s = message.claim.time - other.claim.time
+            if _by_one_receiver(others, own, apart_s, message.spread_s + other.spread_s) < 0:
+                return True
+        index = other.older
+    return False
 
 
 @inner

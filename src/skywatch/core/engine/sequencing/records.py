@@ -253,6 +253,7 @@ class Aircraft(Row):
     latest_seen: Float64  # the greatest `first_seen` of any message with a seq
     last_judged: Float64  # the engine's time at its last verdict of any kind
     judged_until: Float64  # the latest `time` that any of its verdicts gives
+    slowest_s: Float32  # the longest usual delay among its recent hearers
     last_seq: UInt32
     last_generation: UInt32
     crowd_at: Float64  # the engine's time when the crowd last heard it

@@ -14,6 +14,7 @@ from skywatch.core.engine.sequencing.context import Sky
 from skywatch.core.engine.sequencing.history.chains import key_of
 from skywatch.core.engine.sequencing.identity import hearers, memos
 from skywatch.core.engine.sequencing.records import SETTLE_S, Aircraft
+from skywatch.core.intake import stamps
 from skywatch.core.intake.records import CLOCKED, MOST_TURNS, TURN
 from skywatch.core.intake.repeats import SAME_S
 
@@ -21,7 +22,7 @@ SENDINGS, FROM_HISTORY, LATEST = range(3)
 """How many have a verdict, whether the first had closed at the start, and the last proven time."""
 
 _FIRST, _OTHERS_BY, _LAST_BY = range(3, 6)
-_JUDGED, _COUNTER, _MARK, _BROUGHT, _LEVEL, _CAME, _RANK, _RANKED_AT = range(6, 14)
+_JUDGED, _COUNTER, _MARK, _BROUGHT, _LEVEL, _CAME, _RANK, _RANKED_AT, _STAMP = range(6, 15)
 _NAME_BITS: Final = 4
 _MOMENTS_PER_S, _WORD = 16, 32
 _LOW: Final = 0xFFFF_FFFF
@@ -168,10 +169,26 @@ def count_on(register: Register, copy: Record, time: float) -> int:
 
 
 @inner
+def came_with_its_stamp(register: Register, reception: Record) -> bool:
+    """Whether another connection of its receiver has brought this very reception, however long ago.
+
+    A stream that goes round gives a stamp twice, which then shows nothing.
+    """
+    stamp = stamps.whole_hash(int(np.int64(reception.stamp)))
+    if not stamp:
+        return False
+    name = _STAMP | (int(np.int64(reception.receiver)) << 32 | stamp) << _NAME_BITS
+    first, connection = get(register, name), int(np.int64(reception.connection)) + 1
+    if first in (0, connection):
+        put(register, name, _STUCK if first else connection)
+    return first not in (0, connection, _STUCK)
+
+
+@inner
 def came_by_another_path(register: Register, copy: Record, time: float) -> bool:
     """Whether another connection of its receiver has just brought a copy with this one's level.
 
-    With no counter, nothing else shows that two copies are one reception. If not, it is noted.
+    With no counter or stamp, nothing else suggests one reception. If not, it is noted.
     """
     level = int(np.int64(copy.receiver)) << 8 | int(np.int64(copy.signal))
     connection, moment = int(np.int64(copy.connection)), _moment_of(time)

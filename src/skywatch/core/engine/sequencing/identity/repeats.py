@@ -46,7 +46,7 @@ from skywatch.core.engine.sequencing.records import (
 )
 from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN
+from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, MOST_TURNS, TURN, YOUNG
 from skywatch.core.intake.repeats import SAME_S
 
 SURPLUS: Final = -2
@@ -108,6 +108,9 @@ def assign(
     if not shown:
         return SURPLUS
     known, time = registers.get(register, SENDINGS), heard_at(arrival)
+    again = not reception.clock and registers.came_with_its_stamp(register, reception)
+    if again and shown <= known:
+        return SURPLUS
     twin = not reception.clock and registers.came_by_another_path(register, reception, sent)
     late = not reception.clock and registers.came_at_once(
         register, reception, reception.server_time
@@ -222,7 +225,8 @@ def _may_be_live(aircraft: Aircraft, arrival: Arrival, first: float, feeds: Rows
     waited = feed.queued > LIVE_S and reception.lag_s > LONGEST_BATCH_S
     if is_zeroed(arrival, feeds) and (repeats or not feed.young) and not waited:
         return True
-    return repeats and paces.is_in_step(aircraft, reception, sent, first)
+    steady = not reception.flags & YOUNG
+    return repeats and steady and paces.is_in_step(aircraft, reception, sent, first)
 
 
 @inner
