@@ -34,6 +34,14 @@ A spell's key held its start, and each kind of row changed it by rules of its ow
 | | 0.6 | now |
 | --- | --- | --- |
 | degraded spells that are true | 949 of 1,134 | 937 of 939 |
+| well-heard degraded spells that were found | 505 of 506 | the same |
+| spoofed spells within their radius | 222 of 371 | 223 of 371 |
+| well-heard victims that are in their event | 1,100 of 1,123 | 1,099 of 1,123 |
+| sources with just one event within 10 s | 29 of 32 | the same |
+| losses with a warning a minute ahead | 74 of 122 | 72 of 122 |
+| false events in 2,137 flight-hours | 0 | 0 |
+
+A merge takes about 0.15 ms under a profiler, and each listing, track point and verdict of an incident is one. A remembered spell takes about 2 kB.
 
 ## What is left
 

@@ -26,6 +26,24 @@ The dispatcher did ten jobs in one set of task groups, from one position in the 
 | Hold the shards' logs until the watcher has read them | A side job could then fill the disks, and stop verdicts. They keep an hour anyway. What is trimmed unread is saved as `missed`, and that also moves a watcher past a tick that always fails. |
 | Start the watcher with the tenure | Loading takes over a second, just when a failover has none to spare. Each dispatcher keeps one ready. |
 
+## The soak
+
+`python -m benchmarks.dispatcher_soak`, on a shared machine, in simulated time. Each cell has the usual size, and then ten times that. Memory is the growth of the peak.
+
+| axis | the alerts' longest turn, ms | the watcher's work, s | memory, MB | largest step, MB |
+| --- | --- | --- | --- | --- |
+| 2,000 aircraft | 1, 1 | 1.4, 2.5 | 26, 38 | 0.03, 0.03 |
+| 300 jammed | 2, 20 | 4.0, 25 | 33, 53 | 0.08, 0.74 |
+| 300 spoofed | 10, 42 | 3.9, 28 | 22, 61 | 0.5, 4.7 |
+| 4 events | 1, 2 | 2.1, 10 | 32, 40 | 0.02, 0.16 |
+| 40 operators | 1, 1 | 1.5, 1.5 | 26, 26 | 0.03, 0.03 |
+| 3 days of uptime | 6, 5 | 2.6, 20 | 26, 28 | 0.04, 0.10 |
+| 1,000 aircraft under a pulsing jammer, for 6 minutes | 37, 194 | 39, 434 | 112, 353 | 1.7, 1.9 |
+
+The watcher's longest turn was 0.7 s, with 3,000 spoofed at once. A day of uptime has one short attack, and silence for the rest. An hour of pulsing adds 305 MB to the alert log. Its 194 ms has not been traced; in the soak both loops share one heap, and so its collections.
+
+A first try at pulsing struck a circle of 1,700 km, which is wider than any event. Its checkpoints reached 6.4 MB, and we took it that each victim was kept for several events. So an aircraft now counts only in the latest four that struck it. That case was not run again.
+
 ## What it costs
 
 - Each dispatcher, also a standby, has one more process, with 85 MB of its own.
@@ -36,10 +54,11 @@ The dispatcher did ten jobs in one set of task groups, from one position in the 
 
 - Alerts first waited only for a watcher that had lately been up to date. A new tenure's first alerts then named no event, and the rule was no simpler than going by the current turn.
 - Saved spells were first thinned by how far the watcher had judged. After several short tenures its position was older than that, so ticks were read again whose spells had been dropped. All 12 seeds of the test of failovers showed it. They are now thinned by the position.
+- Catching up first had one look at the end of each turn, which may hold a minute of ticks. A jam that came and went while the watcher was stuck then had no event. It now looks every 3 s of the ticks' own time.
 
 ## What is left
 
 - Webhooks and pages share the alerts' event loop. An error or a wait in them delays no alert, but a long computation would. They should not move to the watcher, whose hang would then stop pages. They need a process of their own.
 - Gaps are worked out on a thread. One that hangs is told as `delayed`, but is not ended.
 - Runs from a backlog that still wait for a second witness (`belated.py`) are not saved, so a new watcher has only those of the last 12 s.
-- A killed dispatcher's watcher stays a zombie until the supervisor ends.
+- `status` lists a watcher only while its dispatcher answers. Its pid changes with each tenure, and it is started again even under `--no-restart`.

@@ -67,17 +67,29 @@ def may_feed(address, receiver):
 
 
 def test_status_lists_every_process(cluster):
-    nodes = cluster.nodes()
-    assert {node["role"] for node in nodes} == set(Role)
+    nodes = cluster.status(watchers=True)["nodes"]
+    assert {node["role"] for node in nodes} == {*Role, "watcher"}
     assert len({node["machine"] for node in nodes}) == 3
     children = psutil.Process(cluster.process.pid).children(recursive=True)
-    watchers = [int(node["facts"]["watcher_pid"]) for node in cluster.nodes(role="dispatcher")]
-    pids = [*(node["pid"] for node in nodes), *watchers]
-    assert sorted(pids) == sorted(child.pid for child in children)
+    assert sorted(node["pid"] for node in nodes) == sorted(child.pid for child in children)
     folders = [Path(node["data_dir"]) for node in nodes if node["data_dir"]]
     assert len(set(folders)) == len(folders)
     assert all(each.is_dir() and each.is_relative_to(cluster.folder) for each in folders)
     assert "Ready" in cluster.run("status").stdout
+
+
+def test_a_watcher_that_is_frozen_is_shown_and_one_that_is_killed_is_replaced(cluster):
+    def pids():
+        nodes = cluster.status(watchers=True)["nodes"]
+        return {node["name"]: node["pid"] for node in nodes if node["role"] == "watcher"}
+
+    for name, pid in (before := pids()).items():
+        (process := psutil.Process(pid)).suspend()
+        assert f"{name}: frozen" in cluster.status()["problems"]
+        process.kill()
+        cluster.start(name)
+    wait_until(lambda: len({*pids().values()} - {*before.values()}) == len(before) > 1)
+    cluster.wait_ready()
 
 
 def test_background_work_gives_way_to_the_verdicts_path(cluster):

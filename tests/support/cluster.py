@@ -109,8 +109,11 @@ class Cluster:
     def run(self, *arguments, check=True):
         return skywatch(*arguments, "--dir", self.folder, check=check)
 
-    def status(self):
-        return json.loads(self.run("status", "--json", check=False).stdout)
+    def status(self, *, watchers=False):
+        """A watcher comes and goes with its dispatcher's tenures, so most tests leave those out."""
+        status = json.loads(self.run("status", "--json", check=False).stdout)
+        status["nodes"] = [e for e in status["nodes"] if watchers or e["role"] != "watcher"]
+        return status
 
     def wait_ready(self, timeout_s=READY_S):
         def ready():

@@ -1,13 +1,15 @@
+import contextlib
 import sys
 from pathlib import Path
 
 import click
 import msgspec
+import psutil
 
 from skywatch.base.errors import SkywatchError
 from skywatch.cli._cluster import folder_option
-from skywatch.cluster.config import load_config
-from skywatch.cluster.health import ClusterStatus
+from skywatch.cluster.config import Config, load_config
+from skywatch.cluster.health import FROZEN, WATCHER, WATCHER_PID, ClusterStatus, NodeStatus
 from skywatch.cluster.supervision.control import read_status
 
 
@@ -17,7 +19,8 @@ from skywatch.cluster.supervision.control import read_status
 def command(folder: Path, as_json: bool) -> None:
     """Show every node. Exits 0 only if the cluster could take a failure at full speed."""
     try:
-        status = read_status(load_config(folder))
+        status = read_status(config := load_config(folder))
+        _add_watchers(status, config)
     except SkywatchError as error:
         status = ClusterStatus(ready=False, problems=[str(error)])
     if as_json:
@@ -27,3 +30,20 @@ def command(folder: Path, as_json: bool) -> None:
 
         print_status(status)
     sys.exit(0 if status.ready else 1)
+
+
+def _add_watchers(status: ClusterStatus, config: Config) -> None:
+    """Each comes before its dispatcher, with which it dies, so all can be signalled in order."""
+    nodes, local = list[NodeStatus](), {each.name for each in config.local_nodes}
+    for node in status.nodes:
+        if pid := int(node.facts.pop(WATCHER_PID, 0)):
+            name = f"{node.name}-{WATCHER}"
+            own = msgspec.structs.replace(node, name=name, role=WATCHER, pid=pid, data_dir=None)
+            own.facts, own.problems, own.alarms = {}, [], []
+            with contextlib.suppress(psutil.Error):
+                if node.name in local and psutil.Process(pid).status() == psutil.STATUS_STOPPED:
+                    own.problems, status.ready = [FROZEN], False
+                    status.problems = [*status.problems, f"{name}: {FROZEN}"]
+            nodes.append(own)
+        nodes.append(node)
+    status.nodes = nodes

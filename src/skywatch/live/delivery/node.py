@@ -15,7 +15,11 @@ MAX_LAG_S = 2.0
 
 
 async def run(node: Node) -> None:
-    async with contextlib.aclosing(Processes(node.facts)) as processes:
+    async with (
+        contextlib.aclosing(Processes(node.facts)) as processes,
+        asyncio.TaskGroup() as group,
+    ):
+        group.create_task(processes.keep_spare())
         await serve(node, processes)
 
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from skywatch.base import edition
 from skywatch.base.children import dying_with_parent
 from skywatch.base.packing import pack, unpack
+from skywatch.cluster.health import WATCHER_PID
 from skywatch.cluster.node import Node
 from skywatch.formats.steps import Position
 from skywatch.live.delivery import watcher
@@ -58,12 +59,19 @@ class Processes:
 
     async def prepare(self) -> asyncio.subprocess.Process:
         if not self._spare or self._spare.returncode is not None:
+            self._spare = None  # so that `keep_spare` starts no second one meanwhile
             pipe, command = asyncio.subprocess.PIPE, (sys.executable, "-P", "-m", watcher.__name__)
             self._spare = await asyncio.create_subprocess_exec(
                 *command, stdin=pipe, stdout=pipe, preexec_fn=dying_with_parent()
             )
-            self._facts["watcher_pid"] = str(self._spare.pid)
+            self._facts[WATCHER_PID] = str(self._spare.pid)
         return self._spare
+
+    async def keep_spare(self) -> None:
+        while True:
+            await asyncio.sleep(1)
+            if self._spare and self._spare.returncode is not None:
+                await self.prepare()
 
     @contextlib.asynccontextmanager
     async def next(self) -> AsyncIterator[Ask]:
@@ -78,7 +86,7 @@ class Processes:
         try:
             yield ask
         finally:
-            self._facts.pop("watcher_pid", None)
+            self._facts.pop(WATCHER_PID, None)
             await _end(process)
 
     async def aclose(self) -> None:

@@ -10,6 +10,7 @@ import psutil
 import pyarrow as pa
 
 from skywatch.cluster.config import Config
+from skywatch.cluster.health import WATCHER
 from skywatch.cluster.supervision.control import recorded_pids
 from skywatch.testbed.bench.counts import Counts
 from skywatch.testbed.bench.crossings import Crossings
@@ -84,4 +85,9 @@ def run_meter(plan: Plan, config: Config) -> None:
 def _processes(config: Config) -> dict[int, tuple[str, str]]:
     nodes = {node.name: (node.name, node.role.value) for node in config.local_nodes}
     supervisor = f"supervisor-{config.own_machine.name}", "supervisor"
-    return {pid: nodes.get(name, supervisor) for name, pid in recorded_pids(config.folder).items()}
+    found = {pid: nodes.get(name, supervisor) for name, pid in recorded_pids(config.folder).items()}
+    for pid, (name, role) in [*found.items()]:
+        with contextlib.suppress(psutil.Error):
+            for child in psutil.Process(pid).children() if role == "dispatcher" else ():
+                found[child.pid] = f"{name}-{WATCHER}", WATCHER
+    return found
