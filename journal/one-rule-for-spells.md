@@ -15,7 +15,7 @@ A spell's key held its start, and each kind of row changed it by rules of its ow
 - A version **replaces** the last. One that is `merged_into` another is gone. The new fields come last, where 0.6 passes over them, so the same bytes serve during an upgrade: its gateways see spells that have not widened or joined.
 - A run from a backlog that nothing dates is kept apart. It makes a spell only if no dated run may be the same one, and that spell says `dated: false`.
 
-`tests/live/delivery/test_pasts.py` draws evidence that need not agree with itself. It checks that order and repetition change nothing but keys, that reading only beside a change gives what reading everything gives, and that a reader of the versions has the same spells. 2,500 seeds pass.
+`tests/live/delivery/test_pasts.py` draws evidence that need not agree with itself. It checks that order and repetition change nothing but keys, that reading only beside a change gives what reading everything gives, and that a reader of the versions has the same spells. 2,500 seeds pass. So do 120 fresh skies in which real dispatchers are killed every few seconds, against undisturbed runs (`test_side_jobs.py`).
 
 ## Options
 
