@@ -6,8 +6,15 @@ With two silent nodes [it hid late verdicts](bugs/two-silent-nodes-only-partial.
 **The check** is tests/live/scoring/lacking.py. Each world has five regions, three or six nodes in three data centres, and up to three faults: a node is cut off, crashes or is choked, or a region's feeds stall or slow to a third.
 The signs of delay, the parcels, the pacer and the gateway's answer are the product's own. The feeders and the engine's hold are modelled, and second copies are all recorded.
 A late verdict is *hidden* if any status meanwhile was not `delayed`, unless it was `partial` and only one data centre had read the message. A `delayed` is *needless* if none of that operator's receivers was owed in the last 6 s.
+Seeds 3000 to 3079 have 4,246 late verdicts, and 130,826 statuses of operators that lacked nothing. The first two rules were put into the same harness:
 
+| rule | hidden | worlds with any | needless |
+| --- | --- | --- | --- |
+| 0.6: two lagging domains, unless they are two silent machines | 1,797 | 31 | 4,248 |
+| Any two lagging domains | 1,788 | 30 | 4,855 |
+| **By place** | 0 | 0 | 12 |
 
+Seeds 3000 to 3199 and 4000 to 4199 hid none of 21,546, with 41 needless in 653,582. Seed 3562, run before the last change, hid one for 0.6 s. One of its copies was on a cut node, and the other came by a lone slow feed.
 
 **The design.**
 

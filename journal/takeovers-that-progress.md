@@ -25,6 +25,15 @@ Its `share` halves for each, and doubles with each piece of work that it finishe
 
 **Measured.** In simulated time, work of 3, 25 and 120 s is committed by two or three nodes, whether it blocks them or not (tests/storage/log/test_duty.py).
 Real scorers with a planted tick of 8 or 45 s pause for under four times that (tests/live/scoring/test_progress.py).
+We then sent that burst to a real cluster whose engine had no bound yet, on four cores that other tests shared. One run each:
+
+| feeds that burst | takeovers at that entry | no verdict for |
+| --- | --- | --- |
+| 8 | 1 | 13 s |
+| 12 | 3 | 83 s |
+| 16 | 5, after gaps of 12, 25, 53 and 108 s | all of the 220 s that we watched |
+
+So this rule ends the duel, but only a bound on the work keeps verdicts on time. With both, the burst of 16 caused no takeover, and no gap of over 0.7 s.
 
 **The cost.** The work is begun several times, and a deposed writer's thread runs on to its end, since it cannot be cancelled. So the wait is a few times the work, and longer on a machine with no spare cores.
 A successor that hangs at the very entry at which its predecessor was deposed waits out the grace.
