@@ -18,6 +18,7 @@ from skywatch.base.packing import pack, unpack
 from skywatch.base.squares import EVERYWHERE
 from skywatch.core.engine.backlogs import Review, Taken
 from skywatch.core.engine.outcome import Found, Outcome, with_verdicts
+from skywatch.core.engine.restamping import Restamp
 from skywatch.formats.narrow_ids import NarrowIds
 from skywatch.formats.planes import Planes, from_planes, to_planes
 from skywatch.formats.routes import Routes
@@ -94,7 +95,8 @@ class Progress(msgspec.Struct, frozen=True):
     report: Report | None = None
     held_from: float = math.inf  # a log may hold input from then on, that no tick has taken
     lent_until: float = 0.0  # till then a stand-in may write a log, whose owner holds older input
-    lacks: list[Lack] = []  # from edition 4
+    lacks: list[Lack] = []  # from edition 4, as is the next
+    restamps: list[Restamp] = []  # of its input, before the engine takes that
 
     @property
     def review(self) -> Review:

@@ -6,10 +6,10 @@
 import numpy as np
 import pytest
 
-from skywatch.core.engine.restamping import restamped
-from skywatch.core.engine.sequencing.context import FEED
+from skywatch.core.engine.restamping import Restamp, early_sweeps, restamped
 from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.records import CLOCKED, RECEPTION, empty_batch
+from skywatch.core.model.radios import unknown_radios
 from tests.core.engine.wrong_stamps import GAINS, WRONG, count, draw, with_running_clocks
 
 NOW, ZERO = 1_800_000_000.0, 1_799_999_000.0
@@ -22,13 +22,14 @@ def test_wrong_stamps_move_no_zero_and_double_no_verdict(seed):
     assert not {name: found[name] for name in GAINS if found[name] < 0.98 * control[name]}
 
 
-def stamps_after_mending(stamp, sent):
+def stamps_after_mending(stamp, sent, earlier=()):
     """Of one sweep, with a receiver for each time by its zero, and one with no counter."""
-    feeds, copies = np.zeros(len(sent) + 1, FEED), np.zeros(len(sent) + 1, RECEPTION)
-    feeds["zero"][:-1], feeds["zero_ends"][:-1] = ZERO, NOW + 300
+    radios, copies = unknown_radios(len(sent) + 1), np.zeros(len(sent) + 1, RECEPTION)
+    radios["zero"][:-1], radios["zero_ends"][:-1] = ZERO, NOW + 300
     copies["receiver"], copies["server_time"] = range(len(copies)), stamp
     copies["clock"][:-1], copies["flags"][:-1] = (np.array(sent) - ZERO) * COUNTS_PER_S, CLOCKED
-    mended = restamped(empty_batch()._replace(receptions=copies), feeds, NOW).receptions
+    restamps = early_sweeps([copies], radios, NOW, earlier)
+    mended = restamped(empty_batch()._replace(receptions=copies), radios, restamps).receptions
     assert set(copies["server_time"]) == {stamp}, "a tick may be run again on the same batch"
     return set(mended["server_time"].round(2))
 
@@ -39,6 +40,14 @@ def test_a_sweep_that_most_zeros_belie_is_dated_by_them():
 
 def test_counters_that_leap_in_a_held_up_log_move_nothing_unless_they_are_the_most():
     assert stamps_after_mending(NOW - 9, [NOW - 1, NOW - 1, NOW - 9, NOW - 9]) == {NOW - 9}
+
+
+@pytest.mark.parametrize(
+    ("ingest", "stamp", "mended"), [(0, -9, -1), (0, -8.5, -0.5), (0, -1, -1), (1, -9, -9)]
+)
+def test_a_sweep_with_no_counter_is_as_far_out_as_its_node_just_was(ingest, stamp, mended):
+    earlier = [Restamp(ingest, NOW - 9, NOW - 1)]
+    assert stamps_after_mending(NOW + stamp, [], earlier) == {NOW + mended}
 
 
 def test_late_zeros_put_nothing_in_the_future():

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.restamping import early_sweeps, restamped
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import TICK_S, joined
 from skywatch.offline.pipeline import Pipeline
@@ -112,10 +113,12 @@ def run(mishap):
     clocks = "some missing" if mishap.seed % 3 == 0 else "sound"
     world = mixtures.world_of(mixtures.calm(mishap.seed)._replace(clocks=clocks))
     batches, pipeline, outcomes, zeros = batches_of(world, mishap), Pipeline(world.model), [], []
-    pipeline._engine = Engine()  # with no second looks
+    pipeline._engine, restamps = Engine(), []  # with no second looks
     for batch, now in zip(batches, world.times, strict=True):
-        is_held = mishap.at < now < mishap.mended
-        outcomes.append(pipeline.judge(batch, now, mishap.at if is_held else now))
+        is_held, radios = mishap.at < now < mishap.mended, pipeline.model.radios
+        restamps = early_sweeps([batch.receptions], radios, now, restamps)
+        mended = restamped(batch, radios, restamps)
+        outcomes.append(pipeline.judge(mended, now, mishap.at if is_held else now))
         zeros.append(pipeline.model.radios["zero"])
     db = mixtures.with_dates(as_tables(world, batches, outcomes), world)
     zeros = np.where(zeros, zeros, np.nan)[world.times >= mishap.at]

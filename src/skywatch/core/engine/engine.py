@@ -20,7 +20,6 @@ from skywatch.core.engine.judging.fingerprint.panel import new_scratch
 from skywatch.core.engine.judging.listening import Listening
 from skywatch.core.engine.judging.wording import describe
 from skywatch.core.engine.outcome import Outcome
-from skywatch.core.engine.restamping import restamped
 from skywatch.core.engine.resuming import keep_up, take_evidence, take_up
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.samples import Samples, Training, sightings_in
@@ -80,7 +79,6 @@ class Engine:
         """
         self._use(model)
         self._roster.age(now, held_from)
-        batch = restamped(batch, self._feeds, issued)
         receptions, slots = by_aircraft(batch.receptions, self._roster)
         self._now, batch = now, batch._replace(receptions=receptions)
         self.listening.update(batch.uptimes, len(model.clocks))

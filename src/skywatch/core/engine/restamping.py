@@ -7,91 +7,127 @@ and a stamp, put them later than that node does. The sweep is then dated by thos
 Zeros that are late look the same, but put a prompt log's copies in the future. So nothing is moved
 past the scorer's own clock, and learning still sees what shows a zero to be late. A young zero
 often is, and has no say.
+
+The vote takes in every aircraft. So it is held before the engine's tick, and saved with it.
 """
 
 import math
+from collections.abc import Iterable, Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.base.records import join
-from skywatch.base.rows import Rows
-from skywatch.core.engine.sequencing.context import Feed
 from skywatch.core.engine.sequencing.proofs import APART_S
 from skywatch.core.intake.clock import clock_seconds, is_time
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY, Batch
+from skywatch.core.intake.records import BACKLOG, CLOCKED, GPS_CLOCK, HEARSAY, RECEPTION, Batch
 from skywatch.core.intake.repeats import SAME_S
+from skywatch.core.model.radios import is_set_aside, unknown_radios
 
-_DECISIVE = 8  # a lead of so many receivers, so that a sweep's vote costs next to nothing
+_DECISIVE: Final = 8  # a lead of so many receivers, so that a sweep's vote costs next to nothing
+_KEPT_S: Final = 3.0  # a sweep's second copies are recorded later, and may have no counter
+_SWEEP: Final = np.dtype([("ingest", "i8"), ("stamp", "f8"), ("time", "f8")], align=True)
 
 
-def restamped(batch: Batch, feeds: Array, issued: float) -> Batch:
-    def mended(copies: Array) -> Array:
-        first, _ = _next_early_sweep(copies, 0, feeds, issued + SAME_S)
-        _mend_all(rest := copies[first:].copy(), feeds, issued + SAME_S)
-        return join([copies[:first], rest]) if len(rest) else copies
+class Restamp(NamedTuple):
+    """The sweep that this node gave this stamp was at this time."""
 
-    return batch._replace(receptions=mended(batch.receptions), unplaced=mended(batch.unplaced))
+    ingest: int
+    stamp: float
+    time: float
+
+
+def warm() -> None:
+    copies, radios = np.zeros(1, RECEPTION), unknown_radios(1)
+    restamps = early_sweeps([copies], radios, 1.0, [Restamp(0, 0.0, 1.0)])
+    restamped(Batch(copies, copies[:0]), radios, restamps)
+
+
+def early_sweeps(
+    receptions: Iterable[Array], radios: Array, issued: float, earlier: Sequence[Restamp]
+) -> list[Restamp]:
+    """Of a tick, given the last tick's. One with no vote is as far out as those just before it."""
+    found = {each[:2]: each for each in earlier if each.time > issued - _KEPT_S}
+    for copies in receptions:
+        sweeps = np.empty(len(copies), _SWEEP)
+        sweeps = sweeps[: _vote(copies, radios, issued + SAME_S, sweeps)]
+        for ingest, stamp, voted in sweeps.tolist() if found or sweeps["time"].any() else ():
+            own = (it for it in found.values() if it.ingest == ingest)
+            guesses = (stamp + it.time - it.stamp for it in own if it.stamp <= stamp < it.time)
+            if time := voted or min(max(guesses, default=0.0), issued):
+                found.setdefault((ingest, stamp), Restamp(ingest, stamp, time))
+    return [*found.values()]
+
+
+def restamped(batch: Batch, radios: Array, restamps: Sequence[Restamp]) -> Batch:
+    if not restamps:
+        return batch
+    batch = batch._replace(receptions=batch.receptions.copy(), unplaced=batch.unplaced.copy())
+    for copies in (batch.receptions, batch.unplaced):
+        _mend(copies, radios, np.array(restamps, _SWEEP))
+    return batch
 
 
 @kernel
-def _mend_all(copies: Array, feeds: Rows[Feed], latest: float) -> None:
-    first, end = _next_early_sweep(copies, 0, feeds, latest)
-    while first < len(copies):
-        _mend(copies[first:end], feeds, latest)
-        first, end = _next_early_sweep(copies, end, feeds, latest)
-
-
-@kernel
-def _next_early_sweep(
-    copies: Array, first: int, feeds: Rows[Feed], latest: float
-) -> tuple[int, int]:
-    """Its first row, and the one after its last. Each receiver's last copy votes."""
-    lead = 0
-    for row in range(first, len(copies)):
-        copy, after = copies[row], copies[min(row + 1, len(copies) - 1)]
+def _vote(copies: Array, radios: Array, latest: float, sweeps: Array) -> int:
+    """Lists those that are early, and with no `time` those that may be. Returns their count."""
+    count = first = lead = 0
+    for row, copy in enumerate(copies):
+        after = copies[min(row + 1, len(copies) - 1)]
         ends = after.server_time != copy.server_time or row + 1 == len(copies)
         ends |= after.connection >> 8 != copy.connection >> 8
         if abs(lead) < _DECISIVE and (ends or after.receiver != copy.receiver):
-            early_s = _early_s(copy, feeds, latest)
+            early_s = _early_s(copy, radios, latest)
             lead += int(early_s > APART_S) - int(early_s <= APART_S)
-        if ends and lead > 0:
-            return first, row + 1
+        if ends and lead >= 0:
+            sweep, count = sweeps[count], count + 1
+            sweep.ingest, sweep.stamp = copy.connection >> 8, copy.server_time
+            sweep.time = _time_of(copies[first : row + 1], radios, latest) if lead else 0.0
         if ends:
             first, lead = row + 1, 0
-    return len(copies), len(copies)
+    return count
 
 
 @inner
-def _mend(sweep: Array, feeds: Rows[Feed], latest: float) -> None:
-    """A counter with no zero is taken to be as far out as any, since a later time is a safe one."""
-    seen, most_s = sweep[0].server_time, 0.0
+def _time_of(sweep: Array, radios: Array, latest: float) -> float:
+    time = float(sweep[0].server_time)
     for copy in sweep:
-        early_s = _early_s(copy, feeds, latest)
+        early_s = _early_s(copy, radios, latest)
         if early_s > APART_S:
-            seen = max(seen, copy.server_time - copy.lag_s + early_s)
-            most_s = max(most_s, early_s)
-    for copy in sweep:
-        early_s = _early_s(copy, feeds, latest)
-        moved_s = most_s if math.isnan(early_s) else early_s * (early_s > APART_S)
-        if copy.flags & CLOCKED:
-            copy.lag_s = max(seen - (copy.server_time - copy.lag_s + moved_s), 0.0)
-            copy.flags = copy.flags & (0xFF - BACKLOG) | BACKLOG * (copy.lag_s > LIVE_S)
-        copy.server_time = seen
+            time = max(time, copy.server_time - copy.lag_s + early_s)
+    return time
+
+
+@kernel
+def _mend(copies: Array, radios: Array, sweeps: Array) -> None:
+    """A counter with no zero keeps its lag, since a later time is a safe one."""
+    for copy in copies:
+        for sweep in sweeps:
+            if sweep.stamp == copy.server_time and sweep.ingest == copy.connection >> 8:
+                early_s = _early_s(copy, radios, sweep.time + SAME_S)
+                if copy.flags & CLOCKED and not math.isnan(early_s):
+                    moved_s = sweep.time - sweep.stamp - early_s * (early_s > APART_S)
+                    copy.lag_s = max(copy.lag_s + moved_s, 0.0)
+                    copy.flags = copy.flags & (0xFF - BACKLOG) | BACKLOG * (copy.lag_s > LIVE_S)
+                copy.server_time = sweep.time
+                break
 
 
 @inner
-def _early_s(copy: Record, feeds: Rows[Feed], latest: float) -> float:
+def _early_s(copy: Record, radios: Array, latest: float) -> float:
     """How much later than its node its zero has it, if that can be. NaN if no zero tells.
 
     Intake takes counters that leap far ahead of its clock for a spool's, and names no format.
     """
-    if copy.receiver >= len(feeds) or copy.flags & HEARSAY or not is_time(copy.clock):
+    if copy.receiver >= len(radios) or copy.flags & HEARSAY or not is_time(copy.clock):
         return math.nan
-    feed, heard = feeds[copy.receiver], copy.server_time - copy.lag_s
-    if feed.set_aside or feed.young or not feed.zero_since <= copy.server_time < feed.zero_ends:
+    radio, heard = radios[copy.receiver], copy.server_time - copy.lag_s
+    holds = radio.zero_since <= copy.server_time < radio.zero_ends
+    if not holds or radio.young or is_set_aside(radio):
         return math.nan
     for flags in (CLOCKED, CLOCKED | GPS_CLOCK):
-        by_zero = feed.zero + clock_seconds(copy.clock, flags) + feed.delay_s
+        by_zero = radio.zero + clock_seconds(copy.clock, flags) + radio.delay_s
         if heard < by_zero <= latest:
             return float(by_zero - heard)
     return 0.0

@@ -18,6 +18,7 @@ import pyarrow.compute as pc
 
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.restamping import restamped
 from skywatch.core.intake.records import Batch, empty_batch, joined
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.formats.checkpoint import decode_checkpoint
@@ -65,6 +66,7 @@ class _Run:
     async def tick(self, batch: Batch, summary: Summary) -> Outcome:
         batch, self._owed, progress = joined([self._owed, batch]), empty_batch(), summary.progress
         model = await self._tape.model(progress.calibration)
+        batch = restamped(batch, model.radios, progress.restamps)
         await asyncio.sleep(0)  # so that reading ahead goes on
         return self._engine.tick(
             batch, model, progress.now, progress.issued, progress.review, progress.held_from

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import Shard, reception_log
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.restamping import restamped
 from skywatch.core.engine.understudy import UNJUDGED_S, Understudy
 from skywatch.core.intake.records import joined
 from skywatch.formats.tick import Consumed, Progress
@@ -53,4 +54,5 @@ class Rehearsal:
             with suppress(Trimmed):
                 model = await self.models.at(progress.calibration)
         batch, times = joined(each.batch for each in slices), (progress.now, progress.issued)
+        batch = restamped(batch, model.radios, progress.restamps) if model else batch
         await asyncio.to_thread(engine.rehearse, batch, model, *times, progress.review)

@@ -20,7 +20,7 @@ from skywatch.cluster.config import Layout, Role
 from skywatch.cluster.logs import Shard
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import LATE_S
-from skywatch.core.engine import compiling
+from skywatch.core.engine import compiling, restamping
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.samples import no_training
 from skywatch.core.engine.sequencing.identity.memos import MEMO
@@ -56,6 +56,7 @@ _LAG = Gauge("skywatch_scorer_lag_seconds", "How far the shard's watermark is be
 def warm_the_rest() -> None:
     compiling.warm_the_rest()
     answers.warm()
+    restamping.warm()
     pack_memos(np.zeros(1, MEMO))
     transposed(np.zeros((64, 64), np.uint8))
     PackedTraining.of(no_training()._replace(copies=np.zeros(1, RECEPTION))).unpacked()

@@ -18,6 +18,7 @@ from skywatch.base import edition
 from skywatch.base.errors import SkywatchError
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.outcome import Outcome
+from skywatch.core.engine.restamping import early_sweeps, restamped
 from skywatch.core.engine.samples import Training
 from skywatch.core.engine.sequencing.ordering import LONGEST_HOLD_S
 from skywatch.core.engine.snapshot import Keep
@@ -117,9 +118,11 @@ class ShardState:
             each for each in last.lacking if each.places != due.lacking and due.now < each.until
         ]
         lacks += [Lack(judged_by, due.lacking)] * bool(due.lacking)
+        issued, radios = max(clock, due.now, self.progress.issued), self.models.current.model.radios
+        receptions = (each.batch.receptions for each in due.slices if edition.in_force >= 4)
         return Progress(
             due.now,
-            max(clock, due.now, self.progress.issued),
+            issued,
             due.consumed,
             self.models.current[0],
             self.bookmark,
@@ -130,6 +133,7 @@ class ShardState:
             held_from=min(held_from, last.held_from) if is_held else held_from,
             lent_until=lent_until,
             lacks=lacks if edition.in_force >= 4 else [],
+            restamps=early_sweeps(receptions, radios, issued, last.restamps),
         )
 
     async def decide(
@@ -164,7 +168,7 @@ class ShardState:
         self._owed = empty_batch()
         if self._keep is not everyone:
             batch = batch.only(self._keep)
-        broken = self.engine.broken_ticks
+        batch, broken = restamped(batch, model.radios, progress.restamps), self.engine.broken_ticks
         results = self.engine.tick(
             batch, model, progress.now, progress.issued, progress.review, progress.held_from
         )
