@@ -51,13 +51,14 @@ class Others:
 
     def __init__(self, **leads):
         self.leads, self.asked, self.bounds, self.synchronised = leads, 0, {}, ""
+        self.leapt_at = 0.0
 
     async def ask_machine(self, machine, _path, _kind):
         self.asked += 1
         if machine.name not in self.leads:
             return None
         wall, cluster = self.leads[machine.name]
-        facts = self.bounds.get(machine.name), machine.name in self.synchronised
+        facts = self.bounds.get(machine.name), machine.name in self.synchronised, self.leapt_at
         return Clocks(time.time() + wall, cluster and time.time() + cluster, *facts)
 
 
@@ -289,3 +290,44 @@ async def test_just_after_a_boot_time_starts_only_once_a_clock_is_synchronised(
         others.leads["b"], others.synchronised = (-600, None), "b"
         await until(lambda: keeper.read().cluster)
         assert lead_s(keeper) == pytest.approx(-600, abs=5)
+
+
+async def test_a_restart_is_a_leap_only_if_it_moves_the_time(tmp_path):
+    leaps = []
+    for lead in (-20, -20, 0):
+        keeper = keeper_among(tmp_path, Others(b=(lead, None), c=(lead, None)))
+        async with keeping(keeper):
+            leaps.append(keeper.read().leapt_at)
+    assert leaps[0] == leaps[1] and leaps[2] == pytest.approx(time.time(), abs=5)
+
+
+async def test_a_machine_hears_of_a_leap_as_it_joins_and_as_it_catches_up(tmp_path):
+    others = Others(b=(0, 1e-9), c=(0, 1e-9))
+    others.leapt_at = time.time() - 500
+    async with keeping(keeper_among(tmp_path, others)) as keeper:
+        assert keeper.read().leapt_at == others.leapt_at
+        others.leads, others.leapt_at = {"b": (20, 20), "c": (20, 1e-9)}, time.time() + 19
+        await until(lambda: keeper.read().leapt_at == others.leapt_at)
+        assert lead_s(keeper) == pytest.approx(20, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("first", "then"),
+    [
+        ({"b": -20}, {"b": -20, "c": 0}),  # the third comes
+        ({"b": -20}, {"b": 0}),  # the slow clock is mended
+        ({"b": 20}, {"b": 20, "c": 0}),  # it guessed right
+        ({"b": 20}, {"b": 20, "c": 40}),  # still no two agree
+        ({"b": 3600}, {"b": 3600, "c": 3600}),  # too far to take back
+    ],
+)
+async def test_time_that_two_clocks_disputed_steps_to_what_a_majority_then_agree_on(
+    tmp_path, first, then
+):
+    others = Others(**{name: (wall, None) for name, wall in first.items()})
+    async with keeping(keeper_among(tmp_path, others), time.time() - 60) as keeper:
+        started_s, asked = lead_s(keeper), others.asked
+        others.leads = {name: (wall, started_s or 1e-9) for name, wall in then.items()}
+        await until(lambda: others.asked > asked + 10)
+        assert lead_s(keeper) == pytest.approx(0, abs=1)
+        assert keeper.read().leapt_at == pytest.approx(time.time(), abs=10)

@@ -35,11 +35,19 @@ class Clock:
         path = folder / "run" / "clock"
         path.parent.mkdir(exist_ok=True)
         with path.open("a+b") as file:
-            file.truncate(8)
-            self._offset = memoryview(mmap.mmap(file.fileno(), 8)).cast("d")
+            file.truncate(16)
+            shared = memoryview(mmap.mmap(file.fileno(), 16)).cast("d")
+        self._offset, self._leapt_at = shared[:1], shared[1:]
 
     def now(self) -> float:
         return uptime() + self._offset[0]
+
+    def leapt_at(self) -> float:
+        """When wall clocks last set it anew. Times from before then are on another scale."""
+        return self._leapt_at[0]
+
+    def note_leap(self, time: float) -> None:
+        self._leapt_at[0] = time
 
     @property
     def is_set(self) -> bool:

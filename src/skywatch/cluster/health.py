@@ -75,6 +75,7 @@ class Clocks(msgspec.Struct):
     cluster: float | None  # None until the machine has set it
     bound: float | None = None  # that cluster time had not reached when its last run broke off
     is_synchronised: bool = False  # by its kernel's word
+    leapt_at: float = 0.0  # see `Clock.leapt_at`
 
 
 class ClusterStatus(msgspec.Struct, kw_only=True):

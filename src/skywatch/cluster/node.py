@@ -34,6 +34,7 @@ class Node:
     registry: "StoredRegistry"  # loaded, and kept current
     log: FilteringBoundLogger  # never give it a UUID, a token or a receiver's position
     now: Callable[[], float]  # cluster time, to use in place of time.time()
+    leapt_at: Callable[[], float] = float  # when that last did; see `Clock.leapt_at`
     facts: dict[str, float | str] = field(default_factory=dict)  # shown by `status`
     way: RightOfWay = field(default_factory=RightOfWay)
     alarms: dict[str, str] = field(default_factory=dict)  # by topic; `status` shows them and passes

@@ -52,7 +52,7 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
             registry = await StoredRegistry.open(store)
             await registry.read_through(1)
         way, clock = RightOfWay.on_machine(config.folder), Clock(config.folder)
-        node = Node(config, spec, store, registry, _log, clock.now, way=way)
+        node = Node(config, spec, store, registry, _log, clock.now, clock.leapt_at, way=way)
         _follow_layout(node)
         registry.on_change(lambda _change: _follow_layout(node))
         tasks.create_task((await _serve_probes(node)).serve_forever())

@@ -13,9 +13,10 @@ from pathlib import Path
 from typing import Final
 
 import structlog
+from msgspec.structs import replace
 
 from skywatch.base.children import dying_with_parent
-from skywatch.cluster.clock import Clock, is_synchronised, uptime
+from skywatch.cluster.clock import SKEW_ALARM_S, Clock, is_synchronised, uptime
 from skywatch.cluster.config import Config, Machine
 from skywatch.cluster.health import Clocks
 from skywatch.cluster.supervision.peers import Supervisors
@@ -62,7 +63,9 @@ class Timekeeper:
         self._config = config
         self._peers = peers
         self._clock = Clock(config().folder)
+        self._last_offset = self._clock.now() - uptime()  # means nothing if it has booted since
         self._clock.unset()
+        self._has_guessed = False  # it started the time with no majority of clocks that agreed
         self._bound = TimeBound(config().folder)
         self.problem: str | None = None  # why it waits for an administrator
         self._disputed_at = -math.inf
@@ -79,7 +82,8 @@ class Timekeeper:
 
     def read(self) -> Clocks:
         cluster = self._clock.now() if self._clock.is_set else None
-        return Clocks(time.time(), cluster, self._bound.inherited, is_synchronised())
+        facts = self._bound.inherited, is_synchronised(), self._clock.leapt_at()
+        return Clocks(time.time(), cluster, *facts)
 
     async def keep(self, in_logs: Callable[[Path], Awaitable[float]] = time_in_logs) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -91,6 +95,7 @@ class Timekeeper:
         while True:
             offsets = await self._offsets()
             self._catch_up(offsets)
+            self._mend_guess([uptime() + wall for wall in _walls(offsets)])
             own = self._clock.now() - uptime()
             self._clock.steer([wall - own for wall in _walls(self._counted(offsets))], EVERY_S)
             await asyncio.sleep(EVERY_S)
@@ -102,6 +107,7 @@ class Timekeeper:
             while not self._clock.is_set:
                 offsets = await self._offsets()
                 if running := [each.cluster for each in offsets if each.cluster is not None]:
+                    self._clock.note_leap(max(each.leapt_at for each in offsets))
                     self._clock.adopt(uptime() + statistics.median_low(running))
                     self._catch_up(offsets)
                     return
@@ -128,7 +134,7 @@ class Timekeeper:
         all_answer = config.machine is None or len(walls) >= len(config.layout.servers)
         is_past_logs = all(bound is not None and bound <= start for bound in bounds)
         if all_answer and is_past_logs and start - min(walls) <= DISPUTE_S:
-            self._clock.adopt(start)
+            self._start(start, walls)
 
     def _start_unless_disputed(self, walls: list[float], reached: float) -> None:
         """One clock that stood still through a long stop reads like two that leapt in a short one.
@@ -148,7 +154,26 @@ class Timekeeper:
                 _log.error("waiting for an administrator", problem=self.problem)
             self._disputed_at = uptime()
         elif all_answer or uptime() > self._disputed_at + SETTLED_S:
-            self._clock.adopt(start)
+            self._start(start, walls)
+
+    def _start(self, start: float, walls: list[float]) -> None:
+        if not abs(start - uptime() - self._last_offset) < LEAST_STEP_S:
+            self._clock.note_leap(start)
+        self._clock.adopt(start)
+        self._has_guessed = self._agreed(walls) is None
+
+    def _mend_guess(self, walls: list[float]) -> None:
+        """Start it again, as the clocks would have that now agree. The others then catch up."""
+        if self._has_guessed and (agreed := self._agreed(walls)) is not None:
+            self._has_guessed = False
+            if SKEW_ALARM_S < agreed - self._clock.now() <= DISPUTE_S:
+                self._start(agreed, walls)
+
+    def _agreed(self, walls: list[float]) -> float | None:
+        """The time on which a majority of the machines that store agree."""
+        walls, others = sorted(walls), len(self._config().layout.servers) // 2
+        spans = zip(walls, walls[others:], strict=False)
+        return next((first for first, last in spans if last - first < SKEW_ALARM_S), None)
 
     def _catch_up(self, offsets: list[Clocks]) -> None:
         """A machine that was paused steps to a time that another has, and a majority bear out."""
@@ -162,6 +187,8 @@ class Timekeeper:
             target = min(max(cluster for _, cluster in running), latest[majority - 1])
             if target > now + LEAST_STEP_S:
                 self._clock.adopt(uptime() + target)
+        leaps = (each.leapt_at for each in others if each.leapt_at < self._clock.now())
+        self._clock.note_leap(max([self._clock.leapt_at(), *leaps]))
 
     async def _offsets(self) -> list[Clocks]:
         """The clocks of every machine that answers, this one's too, less this one's uptime.
@@ -185,7 +212,7 @@ class Timekeeper:
             if (trip_s := uptime() - asked) < best_trip_s:
                 middle, best_trip_s = asked + trip_s / 2, trip_s
                 cluster = clocks.cluster and clocks.cluster - middle
-                best = Clocks(clocks.wall - middle, cluster, clocks.bound, clocks.is_synchronised)
+                best = replace(clocks, wall=clocks.wall - middle, cluster=cluster)
             if best_trip_s < self._last_trips_s.get(machine.name, 0.0) + GOOD_ROUND_TRIP_S:
                 break
         self._last_trips_s[machine.name] = best_trip_s if best else 0.0

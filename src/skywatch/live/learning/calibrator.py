@@ -169,7 +169,10 @@ class _Office:
             if not post.drawing and epoch != self.pool.epoch:
                 student, epoch = None, self.pool.epoch
             notes = receiver.drain(len(saved.model.sites.ids), pace.one_in)
-            if notes and not student and post in self.pool.posts():
+            is_due = notes and receiver.now >= node.leapt_at()
+            if is_due and student and student.began < node.leapt_at():
+                student, saved = None, saved._replace(made=0.0)  # it may have gone on unaware
+            if is_due and not student and post in self.pool.posts():
                 student = await asyncio.to_thread(
                     _Student, node, post, saved, self._auditions, receiver.now
                 )
@@ -212,9 +215,10 @@ class _Student:
     """Learns one region, from the time of its first samples."""
 
     def __init__(self, node: Node, post: Post, start: Saved, auditions: Auditions, now: float):
-        self._node, self._sites = node, len(start.model.sites.ids)
+        self._node, self._sites, self.began = node, len(start.model.sites.ids), now
+        model = _with_zeros_ended(start.model, start.made, node.leapt_at())
         division = division_in_force(start.model.sites)
-        self._calibrator = Calibrator(start.model, auditions, division, post.region)
+        self._calibrator = Calibrator(model, auditions, division, post.region)
         self._calibrator.resume(start.made, now)
         self._probation_as_of = 0, 0  # the registry's version, and the number of sites
 
@@ -247,6 +251,8 @@ class _Tenure:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._tray.receive())
             tasks.create_task(self._follow_cells())
+            if 0.0 < models.current.made < node.leapt_at():  # before shards use its zeros
+                self._tray.call_for_version(0.0)
             while True:
                 if last.number:  # the first is published at once, since no shard can tick without
                     parts = await self._tray.take(len(self._joiner.division.regions))
@@ -290,7 +296,17 @@ class _Tenure:
         own = {p.region: part.arrays for p, part in parts.items() if p.drawing == division.drawing}
         model = model.with_parts(**self._joiner.joined(model, own))
         made = max([last.made, *(part.made for part in parts.values())])
+        model = _with_zeros_ended(model, made, self._node.leapt_at())
         return Saved(last.calibration + 1, cells, model, made)
+
+
+def _with_zeros_ended(model: Model, made: float, leapt_at: float) -> Model:
+    """Zeros from before a leap of cluster time would put every feed behind by as much."""
+    if made >= leapt_at:
+        return model
+    radios = model.radios.copy()
+    radios["zero_ends"] = np.minimum(radios["zero_ends"], leapt_at)
+    return model.with_parts(radios=radios)
 
 
 def _lag_s(node: Node, made: float) -> float:
