@@ -21,4 +21,6 @@ Those were reasoned through, not run.
 
 **Cost.** Five times as many requests between supervisors.
 
+What the machine stamps before its next reading is [another bug](paused-guest-misdates.md).
+
 **Test.** `test_a_machine_steps_to_the_time_that_a_majority_bear_out` in tests/cluster/test_clock.py.

@@ -30,14 +30,17 @@ The leap needs a clock that is later than at the last such start. If it is not, 
 Cluster time began only once the logs could be read, since it must not be before them. When six machines lost power together, that took 41 to 86 s, and no node took feeders meanwhile.
 
 Each machine now keeps a *bound* on its disk: its cluster time plus 10 s, renewed every 4 s. Every commit needs machines that store, so no log is later than the latest of their bounds.
-Time starts at the median of their clocks if all of them answer, each has a bound, the median is past all bounds, and no clock is half an hour before it. The logs could then only lead to that same time, so nothing is provisional.
+Time starts at the median of their clocks if all of them answer, or a majority whose clocks agree within 0.5 s, and if each has a bound, the median is past all bounds, and no clock is half an hour before it. The logs could then only lead to that same time, so nothing is provisional.
 An orderly stop removes the bound, since an older release would not renew it. It costs each machine one small synced file every 4 s.
 
 In the test, three machines crash and their storage servers stay dead. An ingest node takes a feeder and holds what it sends, and `export` later has all of it. In [an independent test](../checking-two-failures.md) of six machines on one host, feeders were taken 7 to 11 s after each restart.
 
+At first all had to answer, since "the third may have run for longer". But it can have committed nothing without one of the other two, and its clock cannot move a median that two agree on.
+So with one machine still down, which can also keep storage waiting, feeders are now taken. The price is that two clocks which leapt alike no longer wait for a third that is a few seconds late to dispute them.
+
 Letting the kernel accept and buffer connections was not built. A crash would then cost far more than a second, and a machine that is cut off would draw feeders from those that work.
 
-**What is left.** Feeders still wait for storage if a machine that stores is absent, has lost its disk or was stopped in good order, or if the clocks went back or disagree.
+**What is left.** Feeders still wait for storage if most machines that store are absent, if one that answers has lost its disk or was stopped in good order, or if the clocks went back or disagree.
 We did not fall back on the wall clock. One that is a day fast would put that day in the log, and cluster time could never go back. Receptions could be held under a provisional time, and dated later. That needs each boot's offset on the disk, and was not built.
 A second look at it found three more things that rest on cluster time: the numbers of parcels, each feed's floor, and the times of revocations. So it needs a spool of raw bytes apart from the parcels, replayed as `skywatch feed`'s is. That is not built either.
 A node with no sound copy of the registry, as on its first start, waits for any one storage server.

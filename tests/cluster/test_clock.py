@@ -244,7 +244,10 @@ async def test_logs_that_are_ahead_of_every_clock_keep_their_order_and_raise_an_
         ([86_400, 0], [-30, -30, -30], True),  # one fast clock
         ([0, 0], [-30, -30, 3600], False),  # the logs may be ahead, or all clocks are slow
         ([0, 0], [-30, None, -30], False),  # an empty disk, an orderly stop or an older release
-        ([0], [-30, -30], False),  # the third may have run for longer
+        ([0], [-30, -30], True),  # the third has committed nothing without one of these
+        ([0], [-30, 3600], False),
+        ([0], [-30, None], False),
+        ([20], [-30, -30], False),  # the third's clock would decide
         ([86_400, 86_400], [-30, -30, -30], False),  # disputed, if the logs bear that out
         ([-1.7e9, -1.7e9], [-30, -30, -30], False),
     ],

@@ -58,7 +58,8 @@ def test_a_node_that_restarts_with_no_storage_server_holds_for_its_feeders(tmp_p
     assert pq.read_metadata(tmp_path / "export.parquet").num_rows == 20
 
 
-def test_so_it_does_after_every_machine_has_crashed_at_once(tmp_path):
+@pytest.mark.parametrize("back", [3, 2])
+def test_so_it_does_after_every_machine_has_crashed_at_once(tmp_path, back):
     with Fleet.up(tmp_path / "fleet", *write_inputs(tmp_path)) as fleet:
         host, port = fleet.status()["feed"][0].rsplit(":", 1)
         machines = [fleet.ask_last(name) for name in fleet.founders]
@@ -66,7 +67,7 @@ def test_so_it_does_after_every_machine_has_crashed_at_once(tmp_path):
         for machine in machines:
             machine.stop(signal.SIGKILL)
         wait_until(lambda: all(map(is_gone, pids)))
-        for number, machine in enumerate(machines):
+        for number, machine in enumerate(machines[:back]):
             machine.launch()
             name, folder = f"storage-{number}", machine.folder
             wait_until(lambda n=name, f=folder: recorded_pids(f).get(n) not in (None, *pids))
@@ -74,8 +75,10 @@ def test_so_it_does_after_every_machine_has_crashed_at_once(tmp_path):
         wait_until(lambda: can_feed((host, int(port)), range(10)))
         (folder,) = machines[0].folder.glob("*/ingest-0")
         wait_until(lambda: len(held(folder)) == 10)
-        for number, machine in enumerate(machines):
+        for number, machine in enumerate(machines[:back]):
             machine.start(f"storage-{number}")
+        for machine in machines[back:]:
+            machine.launch()
         fleet.wait_ready()
         fleet.run("export", "receptions", "--out", tmp_path / "export.parquet")
     assert pq.read_metadata(tmp_path / "export.parquet").num_rows == 10

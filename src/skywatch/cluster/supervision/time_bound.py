@@ -1,7 +1,8 @@
 """A time that the cluster has not reached, kept on a machine's disk in case it loses power.
 
-Every commit needs machines that store, so no log is later than the latest of their bounds. That is
-known long before the logs can be read. See journal/bugs/restart-refuses-feeders.md.
+Every commit needs a majority of the machines that store, so no log is later than the latest bound
+of any majority. That is known long before the logs can be read.
+See journal/bugs/restart-refuses-feeders.md.
 """
 
 import asyncio

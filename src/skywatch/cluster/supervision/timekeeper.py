@@ -128,12 +128,14 @@ class Timekeeper:
     def _start_if_logs_cannot_matter(self, walls: list[float], bounds: list[float | None]) -> None:
         """Storage may take a minute after a power cut, and ingest nodes take no feeders till then.
 
-        This starts only at the time that any logs within these bounds would lead to.
+        This starts only at the time that any logs within these bounds would lead to. A majority
+        whose clocks agree will do: one of them took each commit, and the rest cannot outvote them.
         """
         config, start = self._config(), statistics.median_low(walls)
         all_answer = config.machine is None or len(walls) >= len(config.layout.servers)
         is_past_logs = all(bound is not None and bound <= start for bound in bounds)
-        if all_answer and is_past_logs and start - min(walls) <= DISPUTE_S:
+        is_settled = all_answer or self._agreed(walls) is not None
+        if is_settled and is_past_logs and start - min(walls) <= DISPUTE_S:
             self._start(start, walls)
 
     def _start_unless_disputed(self, walls: list[float], reached: float) -> None:
