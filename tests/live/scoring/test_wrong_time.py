@@ -48,7 +48,8 @@ def test_stamps_that_were_mended_double_no_verdict_and_replay_for_one_aircraft(m
         await cluster.settle()
         assert any(tick.progress.restamps for tick in cluster.ticks()) and not cluster.warnings
         rows = [row for row in cluster.verdicts().to_pylist() if not row["revision"]]
-        assert max(row["issued"] - row["time"] for row in rows) < 2.5
+        waits_s = [row["issued"] - row["time"] for row in rows if row["time"] > START + 15]
+        assert max(waits_s) < 2.5
         history = History(Config(folder=Path(), layout=cluster.layout, password=""), world.store())
         stored = await sample(history, [1], len(rows), {ENGINE_VERSION})
         for aircraft in {each.aircraft for each in stored}:

@@ -27,7 +27,7 @@ from skywatch.core.learning.regions.division import Division
 from skywatch.core.learning.regions.joining import Calibrations, laid_out
 from skywatch.core.learning.teacher import CALIBRATE_EVERY_S, Calibrator, on_probation
 from skywatch.core.model.model import Model
-from skywatch.core.model.radios import RadioState, describe_set_aside
+from skywatch.core.model.radios import RadioState, describe_set_aside, remap
 from skywatch.core.model.sites import make_sites
 from skywatch.history.models.parts import (
     FOR_LEARNERS,
@@ -216,7 +216,7 @@ class _Student:
 
     def __init__(self, node: Node, post: Post, start: Saved, auditions: Auditions, now: float):
         self._node, self._sites, self.began = node, len(start.model.sites.ids), now
-        model = _with_zeros_ended(start.model, start.made, node.leapt_at())
+        model = _without_old_times(start.model, start.made, node.leapt_at())
         division = division_in_force(start.model.sites)
         self._calibrator = Calibrator(model, auditions, division, post.region)
         self._calibrator.resume(start.made, now)
@@ -296,17 +296,15 @@ class _Tenure:
         own = {p.region: part.arrays for p, part in parts.items() if p.drawing == division.drawing}
         model = model.with_parts(**self._joiner.joined(model, own))
         made = max([last.made, *(part.made for part in parts.values())])
-        model = _with_zeros_ended(model, made, self._node.leapt_at())
+        model = _without_old_times(model, made, self._node.leapt_at())
         return Saved(last.calibration + 1, cells, model, made)
 
 
-def _with_zeros_ended(model: Model, made: float, leapt_at: float) -> Model:
-    """Zeros from before a leap of cluster time would put every feed behind by as much."""
+def _without_old_times(model: Model, made: float, leapt_at: float) -> Model:
+    """Zeros and floors from before a leap of cluster time would put every feed behind."""
     if made >= leapt_at:
         return model
-    radios = model.radios.copy()
-    radios["zero_ends"] = np.minimum(radios["zero_ends"], leapt_at)
-    return model.with_parts(radios=radios)
+    return model.with_parts(radios=remap(model.radios, np.arange(len(model.radios))))
 
 
 def _lag_s(node: Node, made: float) -> float:
