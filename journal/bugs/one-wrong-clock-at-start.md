@@ -10,7 +10,7 @@ alarms named the good clocks.
 **Fix.** Cluster time starts no earlier than the newest time in the reception and shard logs. Nodes load their
 code, and wait for it to be set. Reading the logs needs a majority of storage, which at a full start needs all
 three machines. So the wait for a third clock comes for free, and its timer is gone. If only two answer even
-then, the earlier clock that is not before the logs wins.
+then, the earlier clock that is not before the logs wins. Two machines can now start alone, so that guess is [mended later](slow-clock-sets-time.md).
 
 **Not chosen.** A high-water mark on each machine's disk would not survive a restore, and would need writing
 all the time. The logs are read by a process of their own, because decoding them would load Numba into the
