@@ -327,10 +327,11 @@ async def test_a_machine_hears_of_a_leap_as_it_joins_and_as_it_catches_up(tmp_pa
 async def test_time_that_two_clocks_disputed_steps_to_what_a_majority_then_agree_on(
     tmp_path, first, then
 ):
+    Clock(tmp_path).adopt(time.time())  # as the last run left it
     others = Others(**{name: (wall, None) for name, wall in first.items()})
     async with keeping(keeper_among(tmp_path, others), time.time() - 60) as keeper:
         started_s, asked = lead_s(keeper), others.asked
         others.leads = {name: (wall, started_s or 1e-9) for name, wall in then.items()}
         await until(lambda: others.asked > asked + 10)
         assert lead_s(keeper) == pytest.approx(0, abs=1)
-        assert keeper.read().leapt_at == pytest.approx(time.time(), abs=10)
+        assert (keeper.read().leapt_at > time.time() - 10) == (started_s < -1)

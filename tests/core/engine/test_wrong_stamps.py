@@ -35,7 +35,7 @@ def stamps_after_mending(stamp, sent, earlier=()):
 
 
 def test_a_sweep_that_most_zeros_belie_is_dated_by_them():
-    assert stamps_after_mending(NOW - 9, [NOW - 1, NOW - 0.5, NOW - 9.5]) == {NOW - 0.5}
+    assert stamps_after_mending(NOW - 9, [NOW - 3, NOW - 2.5, NOW - 2.5, NOW - 9.5]) == {NOW - 2.5}
 
 
 def test_counters_that_leap_in_a_held_up_log_move_nothing_unless_they_are_the_most():
@@ -50,8 +50,17 @@ def test_a_sweep_with_no_counter_is_as_far_out_as_its_node_just_was(ingest, stam
     assert stamps_after_mending(NOW + stamp, [], earlier) == {NOW + mended}
 
 
+def test_one_counter_is_believed_only_if_it_makes_the_log_prompt():
+    assert stamps_after_mending(NOW - 9, [NOW - 0.5]) == {NOW - 0.5}
+    assert stamps_after_mending(NOW - 9, [NOW - 4]) == {NOW - 9}
+
+
+def test_late_zeros_move_no_stamp_of_a_prompt_log():
+    assert stamps_after_mending(NOW - 0.3, [NOW] * 5) == {NOW - 0.3}
+
+
 def test_late_zeros_put_nothing_in_the_future():
-    assert stamps_after_mending(NOW, [NOW + 0.3] * 5) == {NOW}
+    assert stamps_after_mending(NOW - 1, [NOW + 0.3] * 5) == {NOW - 1}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="paused-guest-misdates")

@@ -162,7 +162,7 @@ class Timekeeper:
         if not abs(start - uptime() - self._last_offset) < LEAST_STEP_S:
             self._clock.note_leap(start)
         self._clock.adopt(start)
-        self._has_guessed = self._agreed(walls) is None
+        self._last_offset, self._has_guessed = start - uptime(), self._agreed(walls) is None
 
     def _mend_guess(self, walls: list[float]) -> None:
         """Start it again, as the clocks would have that now agree. The others then catch up."""

@@ -5,8 +5,8 @@ come before it was sent. So the zeros of most receivers in one *sweep*, whose co
 and a stamp, put them later than that node does. The sweep is then dated by those zeros.
 
 Zeros that are late look the same, but put a prompt log's copies in the future. So nothing is moved
-past the scorer's own clock, and learning still sees what shows a zero to be late. A young zero
-often is, and has no say.
+past the scorer's clock, nor if near it, and learning still sees what shows a zero to be late. A
+young zero often is, and has no say.
 
 The vote takes in every aircraft. So it is held before the engine's tick, and saved with it.
 """
@@ -26,6 +26,8 @@ from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.model.radios import is_set_aside, unknown_radios
 
 _DECISIVE: Final = 8  # a lead of so many receivers, so that a sweep's vote costs next to nothing
+_RECENT_S: Final = 0.6  # a stamp so near to the latest possible time is believed
+_PROMPT_S: Final = 1.2  # a lead of one counts only this near to now, as one counter may have leapt
 _KEPT_S: Final = 3.0  # a sweep's second copies are recorded later, and may have no counter
 _SWEEP: Final = np.dtype([("ingest", "i8"), ("stamp", "f8"), ("time", "f8")], align=True)
 
@@ -77,13 +79,15 @@ def _vote(copies: Array, radios: Array, latest: float, sweeps: Array) -> int:
         after = copies[min(row + 1, len(copies) - 1)]
         ends = after.server_time != copy.server_time or row + 1 == len(copies)
         ends |= after.connection >> 8 != copy.connection >> 8
+        lead = -_DECISIVE if copy.server_time > latest - _RECENT_S else lead
         if abs(lead) < _DECISIVE and (ends or after.receiver != copy.receiver):
             early_s = _early_s(copy, radios, latest)
-            lead += int(early_s > APART_S) - int(early_s <= APART_S)
+            lead += int(early_s - copy.lag_s > APART_S) - int(early_s <= APART_S)
         if ends and lead >= 0:
             sweep, count = sweeps[count], count + 1
             sweep.ingest, sweep.stamp = copy.connection >> 8, copy.server_time
-            sweep.time = _time_of(copies[first : row + 1], radios, latest) if lead else 0.0
+            time = _time_of(copies[first : row + 1], radios, latest) if lead else 0.0
+            sweep.time = time * (lead > 1 or time > latest - _PROMPT_S)
         if ends:
             first, lead = row + 1, 0
     return count
