@@ -13,6 +13,7 @@ from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.records import GPS_CLOCK, TICK_S, empty_batch
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.history.archive.past import History
+from skywatch.history.models.parts import Models
 from skywatch.history.replay.choosing import sample
 from skywatch.history.replay.running import replay
 from skywatch.testbed.simulator.simulation import START
@@ -81,14 +82,20 @@ def test_zeros_from_before_a_leap_date_nothing_after_it(monkeypatch, restarts):
         cluster = staging.Cluster(world)
         await asyncio.sleep(STOPPED_S)
         if restarts:
-            for spec in cluster.layout.with_role(Role.CALIBRATOR):
-                cluster.nodes[spec.name].kill()
+            for name, node in cluster.nodes.items():
+                if name.startswith(("scorer", "calibrator")):
+                    node.kill()
             await asyncio.sleep(told_s - now())
+            cluster.start(Role.SCORER)
+            await asyncio.sleep(5)
             cluster.start(Role.CALIBRATOR)
         await cluster.settle()
-        rows = cluster.verdicts().to_pylist()
-        since = START + (STARTED_S if restarts else told_s + 3)
-        later = [row for row in rows if row["issued"] > since and not row["revision"]]
+        models = Models(world.store())
+        for progress in (tick.progress for tick in cluster.ticks() if restarts):
+            zeros = (await models.at(progress.calibration)).radios["zero"]
+            is_old = models.current.made < START + told_s and zeros.any()
+            assert not (is_old and progress.now > START + told_s)
+        later = [row for row in cluster.verdicts().to_pylist() if row["issued"] > START + 33]
         assert max(row["issued"] - row["time"] for row in later) < 5
         assert np.mean([row["time_basis"] == "sent" for row in later]) > 0.8
 

@@ -8,7 +8,7 @@
 
 import asyncio
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from typing import Final
 
 import numpy as np
@@ -28,6 +28,7 @@ from skywatch.core.intake.records import RECEPTION
 from skywatch.formats.memos import pack_memos
 from skywatch.formats.samples import PackedTraining
 from skywatch.history.models import changes
+from skywatch.history.models.parts import Models
 from skywatch.live.delivery import answers
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.routing import Routing
@@ -46,6 +47,7 @@ from skywatch.storage.log import Log, Trimmed, Writer
 IDLE_TICK_S: Final = 30.0
 """A shard with nothing to judge commits only this often, since every commit is synced to disk."""
 _POLL_S: Final = 0.01
+_CALIBRATOR_WAIT_S: Final = 5.0
 _LOG_EVERY_S: Final = 60.0
 
 _VERDICTS = Counter("skywatch_verdicts", "Verdicts that this scorer committed", ["verdict", "late"])
@@ -198,6 +200,7 @@ class Scorer:
             tasks.create_task(inputs.hear_watermarks())
             tasks.create_task(reserve.serve_copies(node, self._shard))
             saving = tasks.create_task(checkpointer.run())
+            await _until_old_zeros_are_gone(state.models, node.leapt_at())
             while True:
                 if node.newest_layout is not layout:
                     _follow_layout(inputs, layout := node.newest_layout)
@@ -248,6 +251,14 @@ class Scorer:
             if (now := self._node.now()) > self._failed_at.get(job, 0.0) + _LOG_EVERY_S:
                 self._failed_at[job] = now
                 self._node.log.warning("a side job failed", job=job, exc_info=True)
+
+
+async def _until_old_zeros_are_gone(models: Models, leapt_at: float) -> None:
+    """After a start that moved cluster time, the calibrator's first version has none."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_CALIBRATOR_WAIT_S):
+            while models.current.made < leapt_at and models.current.model.radios["zero"].any():
+                await asyncio.sleep(_POLL_S)
 
 
 def _follow_layout(inputs: Inputs, layout: Layout) -> None:
