@@ -21,9 +21,15 @@ These are seeds 1 to 32, which shaped the design. They have 296,708 messages.
 | by any counter, and a slow fall | 0 | 83 | 139 | 0 | 275,423 | 19,144 |
 | and floors that were lately adopted rise by the step | 0 | 82 | 139 | 0 | 276,402 | 19,136 |
 | or else floors go back to a copy | 0 | 82 | 139 | 0 | 286,114 | 19,151 |
-FIGURES_ROW
 
-FIGURES_FRESH
+The final design was then run on fresh seeds, 1001 to 1090, which have 829,494 messages.
+
+| | ticks with fallen zeros | spare verdicts | over 1 s early | false `sent` | `sent` | track points | alerted |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| right stamps | 0 | 0 | 0 | 0 | 808,391 | 37,181 | 733 |
+| wrong stamps | 0 | 33 | 49 | 0 | 785,414 | 37,139 | 734 |
+
+Those breaches are in 8 worlds, 6 of which have feeds with no counter. We did not read them. On 50 fresh worlds of `mixed_faults` (700001 to 700050), the change to learning moved no figure, `clean` and alerts included.
 
 ## What failed
 
@@ -32,6 +38,7 @@ FIGURES_FRESH
 - **The slow fall alone.** When the stamps came right again, their counters seemed to have gone back. That belied the vote, and all zeros were void for a minute. A sample from before its zero allows now shows no step.
 - **The shard's watermark as the limit.** On real processes 14 messages still had two verdicts, and all zeros were doubted for 10 s. The watermark lags the clock by more than we had allowed.
 - **Voting inside the engine.** It passed every test, and was wrong: the vote takes in all aircraft, so one aircraft would no longer replay alone. It also had no memory, and 7 messages on real processes still had two verdicts. Second copies are recorded apart from their sweep, and those had no counter. The tick now saves what was mended.
+- **Any majority, however small, and lags too.** Five tests of mixed faults failed, with up to 144 times after their first arrivals. A lone counter that had leapt in a held-up log won its vote, and so did late zeros in a queue. A vote now needs a copy that came before it was sent, a stamp that is 0.4 s old, and a lead of two unless it makes the log prompt. Those worlds run with no scorer, so they no longer try the vote. We reran them once with it.
 
 ## Not built
 
@@ -42,4 +49,4 @@ FIGURES_FRESH
 | A level falls only on two nodes' arrivals | A hub's whole region may feed one node, and two guests may share a host. |
 | Mend each copy by its own zero | A counter that leaps while its log is held up would be dated late, and feeds with no counter would get nothing. |
 
-**The cost.** If a delay that all feeds always had ends, times are `arrived` for 20 s. A fall of under about 0.4 s may be taken for a wrong stamp and never learned.
+**The cost.** If a delay that all feeds always had ends, times are `arrived` for 20 s. While a shard is behind, it can take such a fall for wrong stamps.

@@ -15,8 +15,8 @@ Cured. Found by an independent test of the core under faults.
 | End only the zeros | Tried. A calibrator that heard of the leap 2 s late had marked every feed as slow, so no zero was found for five minutes. |
 | Tell people to stay stopped for six minutes | The wrong answer would be the default. |
 
-**Cost.** After a reboot of every machine, zeros are learned afresh, as after any stop of six minutes. Shards use the old ones until the calibrator's first version, so a start in which the calibrator is much slower than the scorers is still misdated for that long.
+**Cost.** After a reboot of every machine, zeros are learned afresh, as after any stop of six minutes. Scorers wait up to 5 s for the calibrator's first version, since without that the first second's verdicts were still 20 s early. If no calibrator runs by then, they use the old zeros.
 
-FIGURES_REMEDY
+In the finder's scene, times are now right after the restart, with 50 track points in each 10 s, as in the control.
 
 **Tests.** The last of tests/live/scoring/test_wrong_time.py, and the two about leaps in tests/cluster/test_clock.py.

@@ -13,12 +13,12 @@ There was no track point for minutes, where the same freeze with running clocks 
 
 **Fix.** See [the design](../stamps-that-are-behind.md). The scorer dates such a sweep by its receivers' zeros, a level that has held falls only after 10 s of evidence, and a node whose clock steps puts its floors back.
 
-FIGURES_PAUSED
+In our run of the finder's scene, 138 messages had two verdicts and there was no track point. Afterwards none had, there were 577 points, and 98% of times stayed `sent`.
 
 ## What is left
 
-- `export receptions` has the stamps that the node gave, so up to 2 s of its rows have a `server_time` that is early by the pause. The log is not rewritten.
-- Until a woken node has read one counter that has a zero, nothing shows its error. What feeds with no counter bring meanwhile is dated early, and can get a second, late verdict.
-- A scorer on the paused machine cannot tell either, if it is still the writer. Nor can a second look or `rescore`, which read the recorded stamps. The zeros are then only doubted for 10 s.
+- `export receptions` has the stamps that the node gave, so up to 2 s of its rows have a `server_time` that is early by the pause: 1,133 of 97,258 in that scene. The log is not rewritten.
+- Until a woken node has read two counters that have zeros, or one prompt one, nothing shows its error. What feeds with no counter bring meanwhile is dated early, and can get a second, late verdict.
+- A pause of under 0.5 s is too short to tell. Nor can a scorer on the paused machine, if it is still the writer. Nor can a second look or `rescore`, which read the recorded stamps. The zeros are then only doubted for 10 s.
 
 **Tests.** tests/core/engine/test_wrong_stamps.py, whose last test is the expected failure for the second of those; the first of tests/live/scoring/test_wrong_time.py; tests/live/ingest/test_clock_steps.py; and two in tests/core/learning/radios/test_zeros.py.
