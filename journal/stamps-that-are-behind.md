@@ -29,7 +29,7 @@ The final design was then run on fresh seeds, 1001 to 1090, which have 829,494 m
 | right stamps | 0 | 0 | 0 | 0 | 808,391 | 37,181 | 733 |
 | wrong stamps | 0 | 33 | 49 | 0 | 785,414 | 37,139 | 734 |
 
-Those breaches are in 8 worlds, 6 of which have feeds with no counter. We did not read them. On 50 fresh worlds of `mixed_faults` (700001 to 700050), the change to learning moved no figure, `clean` and alerts included.
+Those breaches are in 8 worlds, 6 of which have feeds with no counter. We did not read them. The eight that lost most `sent` times were all cut off while under 3 s behind. On 50 fresh worlds of `mixed_faults` (700001 to 700050), the change to learning moved no figure, `clean` and alerts included.
 
 ## What failed
 
