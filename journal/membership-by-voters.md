@@ -30,7 +30,7 @@ It took three tries to make the model unkind enough. With victims and absentees 
 | A machine that has been added | It gets its server once it has reached the registry. |
 | A lane's majority, for readers | By the layout's number, or else [by the lane's members](bugs/death-as-replicas-rise.md). |
 
-Supervisors [compare layouts in every call](bugs/old-copy-runs-own-cluster.md). That only makes a stale machine catch up. The gate's safety does not depend on it, which the model shows by withholding layouts.
+Supervisors [compare layouts in every call](bugs/old-copy-runs-own-cluster.md). That only makes a stale machine catch up. But for one case below, the gate's safety does not depend on it, which the model shows by withholding layouts.
 
 | option | verdict |
 | --- | --- |
@@ -52,5 +52,7 @@ Supervisors [compare layouts in every call](bugs/old-copy-runs-own-cluster.md). 
 ## What it costs
 
 - On four or six machines, a server with no proof now waits outside the group of all servers, too, with one or two others down. It already waited for each lane that it shared with them.
+- That was wrong for a data centre with two of four servers, which share no lane. An independent test showed that one of them never rejoined without the other, so nothing healed. It now does, as in 0.6, while its layout lists just those four.
+  That one case rests on the layout: it could forget a change to the group of all servers, if the pair admitted a fifth while both other data centres were down, and no machine that answers has the newer layout.
 - A single server starts 6 s later.
 - Each keeper surveys the servers again when one comes or goes, and every 10 s while one of its groups has no leader.

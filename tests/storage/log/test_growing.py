@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from skywatch.storage.log import Access, Server
 from skywatch.storage.log.server import membership, standstill
 from skywatch.storage.log.server.admission import Admission, Report
 from skywatch.storage.log.server.disk import META
@@ -49,6 +50,18 @@ def test_a_leader_that_is_ahead_in_a_busy_lane_is_soon_left_alone():
         watch = standstill.Standstill("a")
         assert not watch.has_lasted(reports(5)) and not watch.has_lasted(reports(later))
         assert watch.is_possible == is_possible
+
+
+@pytest.mark.parametrize(
+    ("places", "may_start"), [("xyzz", True), ("xyzzx", False), ("xyxz", False)]
+)
+def test_one_of_a_data_centres_two_servers_joins_without_the_other(places, may_start):
+    """Unless the layout has a fifth, which those two may have let in."""
+    servers = (Server(name, "", 0, 0, 0, at) for name, at in zip("abcde", places, strict=False))
+    voters, ends = {META: frozenset("abcd")}, {META: Position(1, 5)}
+    reports = {name: Report("", ends, id=name, voters=voters) for name in "abc"}
+    gate = membership.admission_of("c", Access(tuple(servers), ""))
+    assert gate.rule(reports | {"d": None}).may_start == may_start
 
 
 def test_two_of_four_servers_vouch_for_no_third():

@@ -18,7 +18,7 @@ Amid a move, or with two replicas empty, the furthest log may need two that coul
 Then all that are behind join only to vote and follow, and stand for election once caught up.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Set
 from types import MappingProxyType
 from typing import Final, NamedTuple
 
@@ -97,8 +97,9 @@ class _Turns(NamedTuple):
 
 
 class Admission:
-    def __init__(self, machine: str, replicas: int = FEWEST) -> None:
-        self._me, self._replicas = machine, replicas
+    def __init__(self, machine: str, replicas: int = FEWEST, half: Set[str] = frozenset()) -> None:
+        """`half` is its data centre, if that has two of four servers. The others carry on alone."""
+        self._me, self._replicas, self._half = machine, replicas, half
         self._targets: Positions = {}
         self._starts: dict[str, str] = {}
 
@@ -155,7 +156,9 @@ class Admission:
             is_any_silent = not all(map(reports.get, voters))
             also_old = min(len(voters & outside), (size - FEWEST) // 2) if is_any_silent else 0
             # An even number of members may have become one more or one fewer since.
-            spare = majority(len(voters) - 1) - 1
+            # The group of all servers does so only after the layout, which `half` goes by.
+            is_settled = group == META and voters - others <= self._half
+            spare = majority(len(voters) - (not is_settled)) - 1
             return len(voters - others) + also_old <= spare
 
         by_each_log = [*filter(None, (_voters(group, machine, reports) for machine in held))]

@@ -20,11 +20,11 @@ from skywatch.storage.log.access import Access
 from skywatch.storage.log.jetstream.lanes import NatsLane
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.placement import group_of, hand_over
-from skywatch.storage.log.server.admission import FEWEST, Admission, Report, Reports, Ruling
+from skywatch.storage.log.server.admission import FEWEST, Report, Reports, Ruling
 from skywatch.storage.log.server.disk import META, Disk
 from skywatch.storage.log.server.files import peer_id
 from skywatch.storage.log.server.guest_book import Signature, is_latest, left_proof
-from skywatch.storage.log.server.membership import among_voters, counted, never_added
+from skywatch.storage.log.server.membership import admission_of, among_voters, counted, never_added
 from skywatch.storage.log.server.reports import all_lanes, greeting, survey
 from skywatch.storage.log.server.scrub import other_holders, whole_elsewhere
 from skywatch.storage.log.server.witness import Witness, process_identity
@@ -140,7 +140,7 @@ class _Gate:
             self.lineage = time.time_ns()
 
     async def wait(self) -> None:
-        disk, admission = self._disk, Admission(self._machine, self._access.replicas)
+        disk, admission = self._disk, admission_of(self._machine, self._access)
         while not is_trusted(disk.folder, os.getpid()):
             self.check_folder()
             is_full, place = disk.is_full, self.report.withheld

@@ -8,7 +8,7 @@ from collections.abc import Callable, Container
 
 from skywatch.base.spreading import majority
 from skywatch.storage.log.access import Access
-from skywatch.storage.log.server.admission import FEWEST, Report, Reports
+from skywatch.storage.log.server.admission import FEWEST, Admission, Report, Reports
 from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import Position, peer_id
 
@@ -60,3 +60,9 @@ def never_added(
 
     likely = (group for group, end in own.positions.items() if is_void(group, end))
     return {group for group in likely if (entry := addition_in(group)) and is_void(group, entry)}
+
+
+def admission_of(machine: str, access: Access) -> Admission:
+    places = access.places
+    beside = {name for name, place in places.items() if place == places[machine]}
+    return Admission(machine, access.replicas, beside if 2 * len(beside) == len(places) else set())

@@ -19,11 +19,11 @@ from skywatch.storage.log.jetstream.system import (
     groups_in,
     withheld_groups,
 )
-from skywatch.storage.log.server.admission import CANDIDACY, Admission
+from skywatch.storage.log.server.admission import CANDIDACY
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.gate import is_trusted
 from skywatch.storage.log.server.guest_book import Signature
-from skywatch.storage.log.server.membership import counted
+from skywatch.storage.log.server.membership import admission_of, counted
 from skywatch.storage.log.server.reloading import reconfigure
 from skywatch.storage.log.server.reports import all_lanes, metadata_of, survey
 from skywatch.storage.log.server.standstill import Standstill
@@ -89,7 +89,7 @@ async def rejoin(
     access: Access, machine: str, data_dir: Path, server: psutil.Process
 ) -> AsyncIterator[str | None]:
     """Yields what the server waits for. It ends once that is in all groups, and keeps none out."""
-    admission, standstill = Admission(machine, access.replicas), Standstill(machine)
+    admission, standstill = admission_of(machine, access), Standstill(machine)
     witness = Witness(access, machine, Disk(data_dir))
     proof = await asyncio.to_thread(witness.look)  # to sign the books that the gate could not
     name = access.server(machine).name
