@@ -25,3 +25,7 @@ The same holds if its machine has since been removed, or the authority has been 
 **Cost.** A single server, or a cluster in one named data centre, starts 6 s later.
 
 **Tests.** tests/cluster/test_old_folders.py.
+
+**A fault of the fix.** A retired lodger's data is now deleted. We first took a missing `cluster.json` for that, and an independent test moved the folder under a running server and lost both lodgers' replicas. Only the mark of retirement counts now.
+
+**Left.** A machine that has its registry takes layouts only from that. If every server that it knew goes while it is cut off, it must be restarted.

@@ -58,7 +58,12 @@ def test_one_that_can_lose_writes_gets_no_data_but_stops_no_machine_that_has_som
 
 @pytest.mark.parametrize(
     ("host", "options", "is_refused"),
-    [("10.0.0.1", [], True), ("10.0.0.1", ["--trial"], False), ("127.0.0.1", [], False)],
+    [
+        ("10.0.0.1", [], True),
+        ("10.0.0.1", ["--trial"], False),
+        ("127.0.0.1", [], False),
+        ("localhost", [], False),
+    ],
 )
 def test_serve_begins_no_data_there_unless_it_is_a_trial(
     tmp_path, monkeypatch, host, options, is_refused

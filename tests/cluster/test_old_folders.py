@@ -5,6 +5,7 @@ import contextlib
 import shutil
 import signal
 import struct
+import threading
 from types import SimpleNamespace
 
 import pytest
@@ -18,7 +19,7 @@ from skywatch.cluster.planning.certificates import Authority
 from skywatch.cluster.planning.folders import machine_folder, spread_folders
 from skywatch.cluster.planning.plan import plan
 from skywatch.cluster.planning.ports import free_block
-from skywatch.cluster.supervision import hearsay
+from skywatch.cluster.supervision import hearsay, lodgers
 from skywatch.cluster.supervision.endpoint import endpoint
 from skywatch.cluster.supervision.peers import Supervisors
 from skywatch.cluster.supervision.supervisor import Supervisor
@@ -109,6 +110,24 @@ async def test_a_running_one_gives_way_only_once_its_replicas_have_moved(growth,
         old.hear(growth.grown if has_moved else growth.planned)
         with pytest.raises(hearsay.SecondCluster if has_moved else TimeoutError):
             await asyncio.wait_for(hearsay.exchange_layouts(old), 30 if has_moved else 1)
+
+
+@pytest.mark.parametrize("is_retired", [True, False])
+def test_a_lodgers_data_is_deleted_once_it_is_retired_and_not_if_its_folder_moves(
+    growth, is_retired
+):
+    (data := growth.old.folder / "data/lodgers/m1-copy2").mkdir(parents=True)
+    file = growth.old.folder / "lodgers/m1-copy2/cluster.json"
+    file.rename(file.with_suffix(".retired" if is_retired else ".elsewhere"))
+    lodgers._keep(growth.old, "m1-copy2", threading.Event())
+    assert data.exists() != is_retired
+
+
+def test_old_data_is_set_aside_but_not_what_belongs_to_the_file_system(growth):
+    growth.note_voters("m1")
+    (data := growth.old.folder / "data").joinpath("lost+found").mkdir()
+    hearsay.set_data_aside(growth.old)
+    assert {each.name for each in data.iterdir()} == {"lost+found", "set-aside"}
 
 
 async def test_a_machine_that_was_removed_is_told_so_and_is_not_believed(growth):

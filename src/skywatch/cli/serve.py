@@ -60,7 +60,8 @@ def command(
         old_data, new_data = (each.folder / each.data for each in (config, chosen))
         if holds_files(old_data) and not holds_files(new_data):
             raise InputError(f"this machine's data is in {old_data}: move it to {new_data} first")
-        is_on_loopback = config.own_machine.host.startswith("127.")  # so it is a trial too
+        host = config.own_machine.host
+        is_on_loopback = host.startswith("127.") or host in ("localhost", "::1")  # a trial too
         if not (trial or is_on_loopback or config.own_machine.lodges_with):
             require_safe_file_system(new_data, version_of(Path(find_server(config.folder))))
         claim_data(chosen)

@@ -8,7 +8,7 @@ from skywatch.storage.log import Access, Server
 from skywatch.storage.log.server import membership, standstill
 from skywatch.storage.log.server.admission import Admission, Report
 from skywatch.storage.log.server.disk import META
-from skywatch.storage.log.server.files import Position
+from skywatch.storage.log.server.files import Position, peer_id
 from tests.storage.log.growing import HalfGone, outcome, run
 from tests.storage.log.test_simulation import plant
 
@@ -58,8 +58,8 @@ def test_a_leader_that_is_ahead_in_a_busy_lane_is_soon_left_alone():
 def test_one_of_a_data_centres_two_servers_joins_without_the_other(places, may_start):
     """Unless the layout has a fifth, which those two may have let in."""
     servers = (Server(name, "", 0, 0, 0, at) for name, at in zip("abcde", places, strict=False))
-    voters, ends = {META: frozenset("abcd")}, {META: Position(1, 5)}
-    reports = {name: Report("", ends, id=name, voters=voters) for name in "abc"}
+    voters, ends = {META: frozenset(map(peer_id, "abcd"))}, {META: Position(1, 5)}
+    reports = {name: Report("", ends, id=peer_id(name), voters=voters) for name in "abc"}
     gate = membership.admission_of("c", Access(tuple(servers), ""))
     assert gate.rule(reports | {"d": None}).may_start == may_start
 

@@ -83,7 +83,7 @@ def set_data_aside(config: Config) -> None:
     kept.mkdir(parents=True)
     # Storage goes last, since a start that follows a crash here must still find it old.
     for folder in sorted(data.glob("*/"), key=lambda each: each.name.startswith("storage")):
-        if folder.is_dir() and folder != kept.parent:
+        if folder.is_dir() and folder.name not in (SET_ASIDE, "lost+found"):
             folder.rename(kept / folder.name)
     sync(kept, data)
 

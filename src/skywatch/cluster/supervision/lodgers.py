@@ -45,5 +45,5 @@ def _keep(config: Config, name: str, ending: threading.Event) -> None:
                 pass
             process.terminate()
         ending.wait(_RESTART_S)
-    if not (folder / CONFIG_FILE).exists():  # other machines hold all that it did
+    if (folder / CONFIG_FILE).with_suffix(".retired").exists():  # others hold all that it did
         shutil.rmtree(data, ignore_errors=True)

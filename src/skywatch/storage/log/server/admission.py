@@ -98,7 +98,7 @@ class _Turns(NamedTuple):
 
 class Admission:
     def __init__(self, machine: str, replicas: int = FEWEST, half: Set[str] = frozenset()) -> None:
-        """`half` is its data centre, if that has two of four servers. The others carry on alone."""
+        """`half` has the names and ids of its data centre's servers, if they are two of four."""
         self._me, self._replicas, self._half = machine, replicas, half
         self._targets: Positions = {}
         self._starts: dict[str, str] = {}

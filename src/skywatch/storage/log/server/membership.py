@@ -63,6 +63,8 @@ def never_added(
 
 
 def admission_of(machine: str, access: Access) -> Admission:
-    places = access.places
-    beside = {name for name, place in places.items() if place == places[machine]}
-    return Admission(machine, access.replicas, beside if 2 * len(beside) == len(places) else set())
+    place = access.server(machine).place
+    beside = [server for server in access.servers if server.place == place]
+    names = {name for server in beside for name in (server.machine, peer_id(server.name))}
+    is_half = 2 * len(beside) == len(access.servers)
+    return Admission(machine, access.replicas, names if is_half else set())
