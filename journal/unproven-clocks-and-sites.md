@@ -57,7 +57,7 @@ Our simulator already had such sites, at one in 200, and seed 700036 of `cold-dr
 At 24ade7bd, 100 such worlds had 12 false incidents in 1,577 hours. Eight were misfits of 3 to 90 km.
 
 We first refused only the cases that need every one of their receivers. That left some in seed 7, where two of three hearers were far out, so that the case held without any one. Now the known sites must show the misfit by themselves, unless four or more ranges meet.
-We had feared that this would lose the spoofs that enter thin coasts. It lost none that we could measure, probably since a receiver that hears enough traffic to have a clock soon has a known site.
+We had feared that this would lose the spoofs that enter thin coasts. It lost none in these worlds, where a receiver that hears enough traffic to have a clock soon has a known site. An independent test then showed that [it does in thinner ones](bugs/thin-start-spoof-unalerted.md).
 
 ## Result, and what it cost
 

@@ -3,12 +3,15 @@
 Each seed is a world of `benchmarks.unkind` that once gave one.
 """
 
+from functools import partial
+
 import numpy as np
 import pytest
 
 from benchmarks import unkind
 from skywatch.core.engine.judging.timing.ranges import RANGE
 from skywatch.core.engine.judging.timing.seams import allow_for_clocks
+from tests.core.engine.stage import Stage, cruise
 
 # Not strict, since three minutes of learning can end otherwise on another processor.
 PARTED = pytest.mark.xfail(reason="cold-drag-is-clean", raises=AssertionError)
@@ -50,3 +53,14 @@ def test_a_chain_of_clocks_passes_on_all_of_an_offset_across_it():
     ranges.clock.taught_east, ranges.clock.hidden_m = ranges.east, 1000
     usual_m, most_m = allow_for_clocks(ranges, 4)
     assert usual_m < 250 and most_m == pytest.approx(1000, abs=1)
+
+
+MISSED = pytest.mark.xfail(reason="thin-start-spoof-unalerted", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("doubt_m", [100, pytest.param(1000, marks=MISSED)])
+def test_an_aircraft_that_enters_far_out_is_alerted_by_three_hearers(doubt_m):
+    stage = Stage()
+    stage.model.clocks["site_m2"][:, [0, 2]] = doubt_m**2
+    stage.fly(0, 40, partial(cruise, north_km=100), by=[0, 3, 6]).run()
+    assert stage.incidents
