@@ -42,6 +42,8 @@ The dispatcher did ten jobs in one set of task groups, from one position in the 
 
 The watcher's longest turn was 0.7 s, with 3,000 spoofed at once. A day of uptime has one short attack, and silence for the rest. An hour of pulsing adds 305 MB to the alert log. Its 194 ms has not been traced; in the soak both loops share one heap, and so its collections.
 
+On a real cluster on four cores, a jammer pulsed over 1,017 aircraft for 18 minutes, with other tests running beside it. All 51 spoofs elsewhere were alerted in 1.7 to 2.3 s. The dispatcher took 3% of a core. Its watcher took 30%, and its memory had levelled off at 444 MB. There were 60 notices of events, which nobody has traced: that jam was far wider than a transmitter can strike. A whole hour has been run only in simulated time.
+
 A first try at pulsing struck a circle of 1,700 km, which is wider than any event. Its checkpoints reached 6.4 MB, and we took it that each victim was kept for several events. So an aircraft now counts only in the latest four that struck it. That case was not run again.
 
 ## What it costs
@@ -53,6 +55,7 @@ A first try at pulsing struck a circle of 1,700 km, which is wider than any even
 ## Wrong guesses
 
 - Alerts first waited only for a watcher that had lately been up to date. A new tenure's first alerts then named no event, and the rule was no simpler than going by the current turn.
+- Alerts first did not wait for other shards while catching up. An attack's incidents could then close before their event was known, so both readings keep abreast, as 0.6 did.
 - Saved spells were first thinned by how far the watcher had judged. After several short tenures its position was older than that, so ticks were read again whose spells had been dropped. All 12 seeds of the test of failovers showed it. They are now thinned by the position.
 - Catching up first had one look at the end of each turn, which may hold a minute of ticks. A jam that came and went while the watcher was stuck then had no event. It now looks every 3 s of the ticks' own time.
 

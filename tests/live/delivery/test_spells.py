@@ -22,7 +22,7 @@ from tests.live.delivery.outcomes import (
     verdict,
     without_fix,
 )
-from tests.live.delivery.stage import Script
+from tests.live.delivery.stage import Script, facts
 
 STATES = "opened", "closed"
 
@@ -206,3 +206,17 @@ def test_an_operator_who_is_sent_only_a_jammed_aircrafts_track_has_its_spell():
     listed(desk := Desk(), 10)
     desk.take(replace(outcome(issued=BEGAN + 11), tracks=point(0x100, EAST, time=BEGAN + 10.5)))
     assert [each.operators for each in desk.spells] == [{"west", "east"}]
+
+
+def test_a_failover_does_not_widen_the_last_spell_of_an_aircrafts_second_incident():
+    script, desk, suspect, clean = Script(), Desk(), Verdict.SUSPECT, Verdict.CLEAN
+    script.spoof(1, 10, [(suspect, 5), (clean, 31)])
+    script.spoof(1, 60, [(suspect, 6), (clean, 16), (suspect, 5), (clean, 60)])
+    for second in range(1, 130):
+        desk.take(script.at(second))
+    before = facts(desk.spells)
+    desk.fail_over()
+    times = {"spoofed_from": BEGAN + 59.5, "spoofed_until": BEGAN + 85.5}
+    closed = replace(change(1, "closed", WEST, began=BEGAN + 60, issued=BEGAN + 130), **times)
+    desk.take(outcome(changes=[closed], issued=BEGAN + 130))
+    assert len(before) == 3 and facts(desk.spells) == before

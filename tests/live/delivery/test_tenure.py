@@ -2,7 +2,7 @@ import asyncio
 import time
 
 from skywatch.cluster.logs import ALERTS
-from skywatch.live.delivery import watcher_link
+from skywatch.live.delivery import reading, watcher_link
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.shards import READ_TICKS, ShardReader
 from tests.live.delivery.outcomes import WEST, change, outcome
@@ -17,7 +17,8 @@ async def test_an_attack_stays_one_event_though_one_shard_is_caught_up_on_sooner
             await asyncio.sleep(2)
         return await read(reader, query)
 
-    monkeypatch.setattr(watcher_link, "ABREAST_S", 30)
+    monkeypatch.setattr(reading, "ABREAST_S", 30)
+    monkeypatch.setattr(watcher_link, "NAMING_S", 30)
     monkeypatch.setattr(ShardReader, "read", slow_to_start)
     for kind, later in ((Rig, "start_dispatcher"), (Shard, "say")):
         monkeypatch.setattr(kind, later, lambda *_: asyncio.sleep(0))
@@ -31,7 +32,8 @@ async def test_an_attack_stays_one_event_though_one_shard_is_caught_up_on_sooner
         await start(rig, "a")
         alerts = await SavedAlerts.load(await rig.store.log(ALERTS))
         rig.create_task(alerts.follow())
-        await until(lambda: sum(bool(each.ending) for each in alerts.state.spells.values()) == 4)
-        events = {each.incident: each.area_event for each in alerts.state.spells.values()}
         await until(lambda: alerts.last_seq("west") >= 8)
+        events = {
+            each.alert.incident: each.alert.area_event for each in await alerts.after("west", 0)
+        }
     assert len(events) == 4 and len({*events.values()} - {None}) == 1 and all(events.values())

@@ -104,14 +104,15 @@ class Dispatcher(msgspec.Struct):
 
         A source that pulses gives each victim a spell every few seconds. The first says where it
         was struck and the newest says how it fares, so the work on events follows the number of
-        aircraft, and not that of their spells.
+        aircraft, and not that of their spells. Each incident keeps its own first, since its later
+        alerts name that start.
         """
         needed = defaultdict[tuple[str, str], dict[str | None, list[str]]](dict)
         for key, spell in sorted(spells.items(), key=lambda item: item[1].since):
             is_member = self.areas.going_on(spell.area_event)
             kept_s = REMEMBER_MEMBERS_S if is_member else REMEMBER_CLOSED_S
             if not spell.ending or spell.incident in self.open or spell.last_seen > now - kept_s:
-                by_event = needed[spell.aircraft, spell.effect]
+                by_event = needed[spell.aircraft, spell.incident or spell.effect]
                 by_event[spell.area_event] = [by_event.pop(spell.area_event, [key])[0], key]
         ends = (own for each in needed.values() for own in [*each.values()][-_MOST_EVENTS:])
         old = {key for key, e in spells.items() if e.ending and e.last_seen <= now - LATELY_S}

@@ -15,6 +15,9 @@ from skywatch.storage.log import Trimmed
 POSITION_STEP_S: Final = 15.0
 """With no alert to save, a position that has moved is saved this often. So a successor's alerts
 wait for at most this much to be read again, which the shards' writers still have in memory."""
+ABREAST_S = 3.0
+"""A shard that is being caught up on waits this long after each excerpt for those further back.
+Otherwise its incidents could close before the rest of their attack has opened."""
 
 
 class Reading:
@@ -29,7 +32,6 @@ class Reading:
     ) -> None:
         """Each excerpt is passed to `wait` with its shard. It is taken as `position` passes it."""
         self._node, self.position, self._wait, self._take = node, position, wait, take
-        self.abreast_s = 0.0  # for which a shard that is being caught up on waits for the others
         self.skips_trimmed = False
         self.skipped_to = 0.0  # when the first tick after the trimmed ones was issued
         self._reached = [0.0]  # by shard, the time of the last tick taken
@@ -92,7 +94,7 @@ class Reading:
 
     async def _let_others_catch_up(self, time: float) -> None:
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self.abreast_s):
+            async with asyncio.timeout(ABREAST_S):
                 while any(self._reached[other] < time for other in self._behind):
                     self._took.clear()
                     await self._took.wait()

@@ -32,9 +32,6 @@ HUNG_S: Final = 20.0
 TURN_S: Final = 0.3
 """Between turns, unless an alert waits or a turn is full."""
 TURN_BYTES: Final = 1 << 20
-ABREAST_S = 3.0
-"""A shard that is being caught up on waits this long after each excerpt for those further back.
-Otherwise its incidents could close before the rest of their attack has opened."""
 _MOST_MISSED: Final = 32
 _WATCHERS_JOBS: Final = Job.EVENTS, Job.WARNINGS, Job.MAP
 
@@ -134,7 +131,7 @@ class WatcherLink:
         assert watched
         self._parts, self._size, self._answered = [], 0, Position(-1, [])
         reading = Reading(self._node, deepcopy(watched.position), self._wait, self._gather)
-        reading.abreast_s, reading.skips_trimmed = ABREAST_S, True
+        reading.skips_trimmed = True
         counted = watched.looked and watched.looked + POSITION_STEP_S
         async with hosts.next() as ask, asyncio.TaskGroup() as group:
             await self._ask(ask, Start(state, watched.judged, watched.looked, counted))
