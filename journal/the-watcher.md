@@ -42,7 +42,7 @@ The dispatcher did ten jobs in one set of task groups, from one position in the 
 
 The watcher's longest turn was 0.7 s, with 3,000 spoofed at once. A day of uptime has one short attack, and silence for the rest. An hour of pulsing adds 305 MB to the alert log. Its 194 ms has not been traced; in the soak both loops share one heap, and so its collections.
 
-On a real cluster on four cores, a jammer pulsed over 1,017 aircraft for 18 minutes, with other tests running beside it. All 51 spoofs elsewhere were alerted in 1.7 to 2.3 s. The dispatcher took 3% of a core. Its watcher took 30%, and its memory had levelled off at 444 MB. There were 60 notices of events, which nobody has traced: that jam was far wider than a transmitter can strike. A whole hour has been run only in simulated time.
+On a real cluster on four cores, a jammer pulsed over 1,017 aircraft for 18 minutes, with other tests running beside it. All 51 spoofs elsewhere were alerted in 1.7 to 2.3 s. The dispatcher took 3% of a core. Its watcher took 30%, and its memory had levelled off at 444 MB. There were 60 notices of events, which nobody has traced: that jam covered 700 by 1,100 km, which is more than one transmitter can strike. A whole hour has been run only in simulated time.
 
 A first try at pulsing struck a circle of 1,700 km, which is wider than any event. Its checkpoints reached 6.4 MB, and we took it that each victim was kept for several events. So an aircraft now counts only in the latest four that struck it. That case was not run again.
 
