@@ -28,12 +28,28 @@ The table is scratch space, rebuilt from the open messages, so a snapshot has no
 
 `python -m benchmarks.overloads 600 6000 60000` gives microseconds for each reception, on one core. Each cell is 0.6; now.
 
+| axis | 600 messages | 6,000 | 60,000, now only |
+| --- | --- | --- | --- |
+| `burst` | 12.0; 10.2 | 115.4; 7.5 | 9.9 |
+| `corroborated_burst` | 13.9; 10.9 | 31.4; 5.4 | 7.4 |
+| `undated_burst` | 27.1; 23.0 | 22.5; 3.6 | 5.3 |
+| `second_burst` | 11.4; 9.0 | 34.4; 3.0 | 4.7 |
+| `feeds` | 12.7; 8.0 | 52.6; 4.0 | 6.2 |
+| `copies` | 6.9; 6.4 | 1.4; 1.3 | 0.3 |
+| `sharing` | 24.2; 14.3 | 130.5; 9.8 | 9.8 |
+| `backlog` | 5.5; 3.0 | 22.2; 2.4 | not run |
+| `undated_backlog` | 11.7; 11.9 | 34.2; 8.0 | not run |
+| `passed_backlog` | 7.2; 5.5 | 18.2; 9.2 | not run |
+| `undated_passed_backlog` | 9.7; 9.7 | 19.6; 9.2 | not run |
+| `repeats` | 7.2; 5.6 | 29.0; 3.1 | not run |
 
-CI counts the rows of messages and history that the uncompiled engine reads, since a time would not be steady there.
+Each is one run on a busy host. The cluster that had stopped now went at most 0.6 s without a verdict, with no takeover. The longest tick above was 1 s, for 60,000 messages with three hearers each.
+
+CI counts the rows of messages and history that the uncompiled engine reads, since a time would not be steady there. That is slow, so it counts only the two dated backlogs, and checks the verdicts on every axis.
 
 ## The cost
 
 - In a line of over 256, an outvoted message that leaves the view gets a late verdict in place of a `seq`.
-- A filtered page holds a fifth less. An address that hundreds of aircraft share is remembered for about 9,000 numbered messages, by calculation, and a copy of an older one is judged again.
+- A filtered page holds a fifth less, so the caps on pages rose by a third. At first they had not, and an independent test with 100 aircraft on one address had 40 of 2,081 messages judged twice. An address that hundreds of aircraft share is remembered for about 12,000 numbered messages, by calculation, and a copy of an older one is judged again.
 - Each tick that visits an aircraft still passes once over all its open messages. They close within about 3 s.
 - The hash is not keyed, so bytes that are chosen to collide would make the table slow, as they would the other tables.

@@ -26,12 +26,17 @@ A slow feed's copy and a replay to a new hearer are the same input. Seeds 1001 t
 | any copy that is no backlog | 9 | 647 | 812 |
 | the same, but a counter's copy needs a zero or a pace that says it is live | 8 | 124 | 844 |
 | the same, by arrival for feeds that are believed behind, and with no counter only if none heard the aircraft | 0 | 0 | 1,478 |
-| **the same, but with no counter it takes a feed known to be prompt, or a sign of a repeat** | - | - | - |
+| **the same, but with no counter it takes a feed known to be prompt, or a sign of a repeat** | 2 | 1 | 351 |
 
 We began with the second row, since a late verdict seemed lawful in both worlds. It is not where counters heard the message, and there it was wrong 20 times for each time that it was right.
 The fourth row has no silence, and the interface allows it. But it judged 381 and 732 unrepeated messages twice in two tests of slow feeds that allow none, and broke the ceilings of the hundred seeded worlds up to 14 times over.
 The last row keeps all those tests as they were. What it leaves is [an open bug](bugs/unproven-feeds-silent.md).
 
+**On fresh seeds it is not yet exact.** Seeds 2001 to 2300 have 1,224,543 messages. They were run with the mending of stale stamps switched off, which had faults of its own then.
+They had no second `seq` and no order against both sending and arrival. But 40 messages in five worlds were silent, 37 of them with no counters. There were also 2 spare verdicts, 1 `seq` against a counter, 1 wrong `after_seq` and 138 false `sent` times in one world.
+On those ten worlds 0.6 has 43 silent messages and the same other faults, less one spare verdict and one silence that are new. Its run of all 300 did not end in time.
+
+Nine skies of an independent simulator had 8 verdicts too few, one wrong order and two wrong `after_seq`s, which were not traced.
 
 ## What failed, and wrong guesses
 
@@ -47,3 +52,5 @@ The last row keeps all those tests as they were. What it leaves is [an open bug]
 
 An aircraft's row grows by 256 bytes. Four staged tests of slow feeds with no counters, which the model takes for prompt, now allow a late verdict for each 2 s of silence: they are the same input as a replay, or as a feeder that guesses.
 
+Detection was run on seeds 7100 and 7101 of `mixed`, for 300 s, with this release's other changes too. Each pair is 0.6; now. Of 202 spoofs, 94%; 95% were alerted in 5 s. Honest messages were 90.83%; 90.82% `clean`, and 993; 796 of 1.7 million had no verdict. Neither had a false incident, and the waits were equal.
+The cost in processor time at full size was not measured apart from those other changes.

@@ -26,8 +26,8 @@ LATE: Final = 1
 DOUBTFUL: Final = 2
 """Other late messages, and outvoted ones."""
 
-_MOST_PAGES: Final = 256  # room for several aircraft on one address
-_MOST_DOUBTFUL_PAGES: Final = 24  # one aircraft's ten minutes, twice over
+_MOST_PAGES: Final = 340  # room for several aircraft on one address
+_MOST_DOUBTFUL_PAGES: Final = 32  # one aircraft's ten minutes, twice over
 _USUAL_PAGES: Final = 12
 _MOST_READ: Final = 4096  # one aircraft's half hour
 _FEWEST_READ, _READ_PER_S = 400, 8.0  # more are of many aircraft, and show no path
