@@ -5,7 +5,7 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | kind | what was seen | where |
 | --- | --- | --- |
 | spare rows | 16 recorded rows seemed never to have been sent. It has not recurred. | [seed 77305](fault-checks.md) |
-| no verdict | One message of 400,000 after all scorers paused, and one of 237,000 in an overloaded `world`. With no fault, one verdict of 4 million never reached its operator, nor one `lost` of 785. | [growth](growth-runs.md); the last two at peak, on an independent simulator |
+| no verdict | One message of 400,000 after all scorers paused, and one of 237,000 in an overloaded `world`. With no fault, one verdict of 4 million never reached its operator, nor one `lost` of 785. Those were probably [a claim on a border](bugs/border-claim-misrouted.md) and [a fading suspect](bugs/fading-suspect-never-lost.md), which are cured. | [growth](growth-runs.md); the last two at peak, on an independent simulator |
 | no verdict | A change of engine left 11 runs of repeated bytes short of verdicts, and one pair misordered, in 9 million messages. | [a rolling upgrade](rolling-upgrades.md) at peak |
 | order | Six of 57 million messages were against both orders, and five pairs in other runs. | [far apart](failing-over-far-apart.md); [losing a data centre](losing-a-data-centre.md) |
 | routing | Just after a reshard, 8 track points missed an incident's distant operator. | the run with healing and a reshard |

@@ -4,12 +4,16 @@ One file for each: how it showed, its cause, and what was tried.
 
 ## Open
 
+- [backlog-spoof-cut-short](backlog-spoof-cut-short.md): Where a backlog hides one end of a spoof, its alerts leave that part out
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
-- [cold-drag-is-clean](cold-drag-is-clean.md): In a regional drag at a cold start, some aircraft are `clean` just beyond their resolution
+- [cold-drag-is-clean](cold-drag-is-clean.md): In a regional drag at a cold start, some aircraft are `clean` beyond their resolution
 - [counters-slow-alike](counters-slow-alike.md): Counters that are all 2% slow pass for a growing queue
+- [coverage-drops-incident](coverage-drops-incident.md): `export coverage` drops `--incident` beside `--area-event`
 - [dragged-teacher-convicts](dragged-teacher-convicts.md): At a cold start, a dragged aircraft teaches the clocks, which then convict an honest one
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
+- [event-reads-every-spell](event-reads-every-spell.md): An event's details and report read every spell that it has had
+- [events-merge-without-end](events-merge-without-end.md): Neighbouring jammers' events merge into one, thousands of kilometres wide
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
@@ -18,17 +22,31 @@ One file for each: how it showed, its cause, and what was tried.
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
 - [honest-drifts-alerted](honest-drifts-alerted.md): Honest aircraft are alerted as drifting, where clocks are cheap or hearers few
-- [interrupted-moves-lock-gate](interrupted-moves-lock-gate.md): A move that is interrupted twice can leave the gate shut with every node up
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
-- [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record some of both connections' copies
+- [late-victim-after-event-until](late-victim-after-event-until.md): An event gains a victim a minute after its own end
+- [lone-counter-never-sent](lone-counter-never-sent.md): No message of an area's only counter has `time_basis: sent`
+- [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
+- [long-spoof-two-incidents](long-spoof-two-incidents.md): A spoof that takes two looks gets two incidents, or is cut short
+- [manoeuvres-open-jamming](manoeuvres-open-jamming.md): Trainers that mask their own antennas open events of jamming
 - [mixed-faults-remain](mixed-faults-remain.md): Worlds of mixed faults still break a promise now and then
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
+- [notam-mangles-sector-names](notam-mangles-sector-names.md): A draft NOTAM drops letters from sectors' names
+- [notam-takes-state-from-two-letters](notam-takes-state-from-two-letters.md): A draft NOTAM names another state's FIR, or leaves out one of its own
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
+- [own-faults-prolong-event](own-faults-prolong-event.md): Aircraft's own faults keep a spoofer's event open
+- [pacific-region-inverted](pacific-region-inverted.md): A wide or tall region across the antimeridian was read as the rest of the world
+- [paused-guest-misdates](paused-guest-misdates.md): A pause of one virtual machine doubled verdicts, misdated them, and stopped every track
+- [prefix-fleet-gets-no-warnings](prefix-fleet-gets-no-warnings.md): A fleet of callsigns gets no warnings
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [radios-pause-alike](radios-pause-alike.md): Two busy radios that pause alike pass for two feeds in a queue
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
+- [removal-awaits-lost-disk](removal-awaits-lost-disk.md): A disk that is lost just as a server is removed can leave the servers without a leader
+- [rescore-reads-the-past-wrongly](rescore-reads-the-past-wrongly.md): `rescore` reads the past with today's facts
+- [route-narrows-in-the-north](route-narrows-in-the-north.md): Routes and circles are too narrow in the north
+- [safe-blames-earlier-release](safe-blames-earlier-release.md): On one server, `machines safe` blames an earlier release
+- [second-look-trickles](second-look-trickles.md): A regional spoof that a backlog hid is alerted at a few aircraft a second
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for a day is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
@@ -36,13 +54,19 @@ One file for each: how it showed, its cause, and what was tried.
 - [shared-address-is-degraded](shared-address-is-degraded.md): Two aircraft with one address can be listed as degraded
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
+- [silence-opens-area-event](silence-opens-area-event.md): Unrelated spoofs become an event when their region's feeds fall silent
+- [spoof-ends-at-arrival](spoof-ends-at-arrival.md): A spoof that waited in queues is said to have lasted until one of its messages arrived
+- [spoofer-called-jamming](spoofer-called-jamming.md): One aircraft's own fault turns a spoofer's event into `jamming`
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
-- [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
+- [thin-start-spoof-unalerted](thin-start-spoof-unalerted.md): Soon after a start in a very thin sky, an aircraft that enters far out is alerted late, or never
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
-- [two-silent-nodes-only-partial](two-silent-nodes-only-partial.md): With ingest nodes behind in two data centres, the status can be only `partial`
+- [thinned-spell-told-twice](thinned-spell-told-twice.md): After a failover, late evidence of a middle spell makes a second one
+- [two-empty-disks-elect-a-leader](two-empty-disks-elect-a-leader.md): Two emptied servers of three can elect an empty leader, and the cluster then stays down
+- [unproven-feeds-silent](unproven-feeds-silent.md): The first lap of a replay gets no verdict, if only feeds that may be slow bring it
+- [upgrade-invents-long-spells](upgrade-invents-long-spells.md): The jammed flights that 0.5 saved are served as spells that never happened
+- [version-0-intent-read-as-nacp](version-0-intent-read-as-nacp.md): A version 0 transponder's type code 29 is read as a NACp
 - [waiting-spare-hides-arrival](waiting-spare-hides-arrival.md): With no counter, a copy that waits for a receipt can hide its message's first arrival
-- [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
 
 ## Limits
 
@@ -59,8 +83,10 @@ For each, a test stages two worlds that give the same bytes.
 - [gate-waits-for-dead-node](gate-waits-for-dead-node.md): With one storage node down, another that has lost power or has another disk waits
 - [guessed-bytes-outvote](guessed-bytes-outvote.md): A feeder that knows a message's bytes beforehand takes its verdict
 - [honest-message-outvoted](honest-message-outvoted.md): Honest messages were outvoted beside feeds with no counter
+- [interrupted-moves-lock-gate](interrupted-moves-lock-gate.md): A move that is interrupted twice can leave the gate shut with every node up
 - [level-twins-convicted](level-twins-convicted.md): Without clocks, two aircraft at one height on one address can get an incident
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
+- [reboot-waits-for-dead-peer](reboot-waits-for-dead-peer.md): A machine that reboots waits for another that dies meanwhile
 - [replay-on-slow-feeds-judged-twice](replay-on-slow-feeds-judged-twice.md): Beside replay attacks, slow feeds with no counters get messages judged twice
 - [small-source-under-way](small-source-under-way.md): A small source that is never seen to come on gets its event late, or none
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
@@ -78,6 +104,7 @@ For each, a test stages two worlds that give the same bytes.
 - [after-ignored-with-cursor](after-ignored-with-cursor.md): `Client.alerts` ignored `after` when it had a cursor file
 - [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 - [alerts-ok-while-behind](alerts-ok-while-behind.md): The alert stream said `: ok` while a scorer was far behind
+- [archive-read-gives-up](archive-read-gives-up.md): Commands gave up on archivers that were only slow
 - [area-events-misgroup](area-events-misgroup.md): Area events left out part of a small attack
 - [asterix-refuses-broadcast](asterix-refuses-broadcast.md): `asterix` said only "Permission denied" for a broadcast address
 - [asterix-silent-after-fast-clock](asterix-silent-after-fast-clock.md): `asterix` could go silent for good, and never said that it was not heard
@@ -87,6 +114,8 @@ For each, a test stages two worlds that give the same bytes.
 - [backlog-leap-convicts](backlog-leap-convicts.md): An honest aircraft that seemed to leap within a backlog got an incident
 - [backlog-meets-redial](backlog-meets-redial.md): After an outage, a fresh message was numbered before older ones
 - [backlog-misroutes-suspects](backlog-misroutes-suspects.md): In a tick that caught up, a suspect was not sent where its verdict put it
+- [backlog-spell-misrouted](backlog-spell-misrouted.md): A jam in a backlog was listed for operators who were never sent its aircraft
+- [backlog-spoof-dropped](backlog-spoof-dropped.md): A spoof in a backlog got no alert if its aircraft had another episode
 - [backup-mixes-two-histories](backup-mixes-two-histories.md): After a folder was put back from a copy, `backup` kept the abandoned history
 - [bad-fix-among-neighbours](bad-fix-among-neighbours.md): Among spoofed neighbours, a bad fix of under a second opened an incident
 - [bad-input-gives-500](bad-input-gives-500.md): Two kinds of bad request got 500
@@ -95,11 +124,12 @@ For each, a test stages two worlds that give the same bytes.
 - [bbox-drops-jammed-frames](bbox-drops-jammed-frames.md): A box round the whole sky kept an eighth of the jammed frames
 - [besieged-coast-loses-clocks](besieged-coast-loses-clocks.md): A thin coast loses its clocks while every aircraft is spoofed
 - [blurred-towns-false-incidents](blurred-towns-false-incidents.md): Where receivers stand in a few towns, sites listed 200 m out opened incidents on honest aircraft
+- [border-claim-misrouted](border-claim-misrouted.md): A claim within a metre of a border went only to the neighbour
 - [both-nodes-close](both-nodes-close.md): Two nodes could each close one of a feeder's two connections
 - [brief-full-disk-stops-all](brief-full-disk-stops-all.md): With one machine down, five seconds of a full disk on another stopped every verdict
 - [broken-aircraft-date-event](broken-aircraft-date-event.md): Aircraft that were broken already dated an event minutes early
 - [broken-ipv6-stops-feeder](broken-ipv6-stops-feeder.md): `skywatch feed` never connected if a name's first address was silent
-- [busy-shard-stays-late](busy-shard-stays-late.md): A busy shard that was late could stay late for one slow log
+- [busy-shard-stays-late](busy-shard-stays-late.md): A busy shard that is late can stay late for one slow log
 - [busy-twins-exported-twice](busy-twins-exported-twice.md): `export` doubled a busy counterless feed after a pause, a slow takeover or a late redial
 - [calibrator-deaf-after-add](calibrator-deaf-after-add.md): A calibrator that missed `receivers add` never learned again
 - [catching-up-splits-event](catching-up-splits-event.md): A dispatcher that caught up on one shard first split an attack
@@ -115,6 +145,7 @@ For each, a test stages two worlds that give the same bytes.
 - [client-gives-up-on-replay](client-gives-up-on-replay.md): The client gave up on a replay that was only queued
 - [clock-cure-stops-intake](clock-cure-stops-intake.md): The runbook's cure for a fast cluster time stopped all recording
 - [clock-fractions-truncated](clock-fractions-truncated.md): A `clock` in microseconds was scored with no warning
+- [clock-remedy-misdates](clock-remedy-misdates.md): After a restart that corrected cluster time, verdicts stayed misdated and tracks stopped
 - [clock-step-doubles-repeats](clock-step-doubles-repeats.md): When a counter stepped back by under half a second, repeated positions got a second verdict
 - [clock-step-second-seq](clock-step-second-seq.md): When a counter stepped by a third of a second, messages took a second `seq`
 - [clockless-coast-seldom-clean](clockless-coast-seldom-clean.md): Without clocks, a fifth to a half of well-covered honest messages along a coast are not clean
@@ -139,6 +170,7 @@ For each, a test stages two worlds that give the same bytes.
 - [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forgot who was listening, and who was counted
 - [crash-amid-new-log-locks-gate](crash-amid-new-log-locks-gate.md): A crash of all machines while a log was being created left the gate shut
 - [creep-then-jump-outside-radius](creep-then-jump-outside-radius.md): A spoof that crept before it jumped had its true position outside the radius
+- [crowded-address-judged-twice](crowded-address-judged-twice.md): With a hundred aircraft on one address, a stall gave some messages a second verdict
 - [cut-off-behind-proxy-keeps-feeders](cut-off-behind-proxy-keeps-feeders.md): A machine that was cut off behind a TCP proxy kept its feeders
 - [cut-off-machine-removed-unasked](cut-off-machine-removed-unasked.md): `machines remove` and `replace` gave up, unasked, all that a cut-off machine held
 - [damaged-backup-passes](damaged-backup-passes.md): `backup` and `restore` passed a damaged backup
@@ -152,6 +184,7 @@ For each, a test stages two worlds that give the same bytes.
 - [date-called-a-uuid](date-called-a-uuid.md): A date in `server_time` was refused as "(a UUID)"
 - [date-read-as-seconds](date-read-as-seconds.md): `export --until 20270108` was read as a time in 1970
 - [deaf-client-is-kept](deaf-client-is-kept.md): Alert streams that took nothing were never disconnected
+- [death-as-replicas-rise](death-as-replicas-rise.md): While three replicas became five, one dead machine stopped every stream
 - [declared-error-convicted](declared-error-convicted.md): An error of 9.5 km with type code 18 was convicted near receivers
 - [defaults-excused-by-caveats](defaults-excused-by-caveats.md): A plain token could silence alarms, and a plain webhook missed jamming
 - [delayed-for-partial](delayed-for-partial.md): Statuses said `delayed` as a data centre failed, where only `partial` seemed due
@@ -170,6 +203,7 @@ For each, a test stages two worlds that give the same bytes.
 - [ducting-opens-incidents](ducting-opens-incidents.md): Honest aircraft heard through a duct got incidents, though every clock was good
 - [echoes-delay-drags](echoes-delay-drags.md): A thinly heard drag was alerted later, where no bearing was known to be free of echoes
 - [empty-operators-file-revokes](empty-operators-file-revokes.md): An operators' file that listed none revoked every token
+- [empty-server-forgets-revocations](empty-server-forgets-revocations.md): One server on an empty data folder began again as the same cluster
 - [ended-gap-unmarkable](ended-gap-unmarkable.md): A gap that had ended could not be marked
 - [ended-jam-looks-live](ended-jam-looks-live.md): A jam that had stopped looked like one that goes on
 - [endpoint-with-path-refused](endpoint-with-path-refused.md): A store whose address has a path was refused with "give --endpoint"
@@ -193,19 +227,25 @@ For each, a test stages two worlds that give the same bytes.
 - [export-merges-sendings](export-merges-sendings.md): Export merged two sendings that a receiver with no counter heard at different levels
 - [export-undercounts-period](export-undercounts-period.md): After idle months, an export could take far more memory than stated
 - [export-waits-for-added-machine](export-waits-for-added-machine.md): With one of three disks full, `export` failed between `machines add` and the new machine's start
+- [fading-suspect-never-lost](fading-suspect-never-lost.md): The operator where a spoofed aircraft really was got no `lost` when it faded out
 - [failed-add-half-done](failed-add-half-done.md): A `machines add` that could not write its folder still added the machine
 - [failed-backup-hides-damage](failed-backup-hides-damage.md): A failed `backup` made a damaged folder look whole
 - [failed-disk-crashes-serve](failed-disk-crashes-serve.md): A machine that was healed for its failed disk ended its own `serve`
 - [failed-disk-never-healed](failed-disk-never-healed.md): A machine with a failed disk was never healed
 - [failover-cuts-report-flights](failover-cuts-report-flights.md): A dispatcher that died as an attack ended left its report's flights cut short
 - [failover-says-unheard](failover-says-unheard.md): A dispatcher's failover turned `recovered` into `unheard`
+- [failover-widens-second-spoof](failover-widens-second-spoof.md): A failover stretched a spoof's spell back over clean time
+- [failovers-say-unheard](failovers-say-unheard.md): Several failovers in a row turned `recovered` into `unheard`
 - [faint-aircraft-dates-end](faint-aircraft-dates-end.md): A faint aircraft's next position dated the end of a jam
 - [false-altitude-gets-false-track](false-altitude-gets-false-track.md): With three hearers, a false altitude got a false track
 - [false-altitude-is-clean](false-altitude-is-clean.md): A false altitude can be clean
 - [false-low-altitude-outside-radius](false-low-altitude-outside-radius.md): A spoof with a false altitude too had its true position outside the radius
 - [far-bad-fix-convicts](far-bad-fix-convicts.md): One bad fix, far out, opened an incident if it waited in a backlog
+- [far-centres-stop-backups](far-centres-stop-backups.md): Between distant data centres, backups and exports gave up
+- [far-claim-not-delayed](far-claim-not-delayed.md): An operator whose region a distant spoof claimed was not told of its delay
 - [far-offset-is-chord](far-offset-is-chord.md): A spoof to another continent was said to be 1,200 km less far out than it was
 - [far-offset-not-surveyed](far-offset-not-surveyed.md): An offset that throws every claim far from the receivers went unalerted
+- [far-site-convicts](far-site-convicts.md): On a thin coast, a receiver that is listed far out gets honest aircraft alerted
 - [fast-clock-thins-archive](fast-clock-thins-archive.md): A start with clocks days ahead thins the archive that much early
 - [fast-counters-move-zeros](fast-counters-move-zeros.md): Counters at 20 MHz made sound counters' times a second early
 - [fast-spoof-never-alerted](fast-spoof-never-alerted.md): A claim that moved at 1,500 m/s was never alerted
@@ -216,17 +256,22 @@ For each, a test stages two worlds that give the same bytes.
 - [few-near-images-convict](few-near-images-convict.md): A few neighbours without their minus sign convict honest aircraft near Greenwich
 - [few-seats-overrule-crowd](few-seats-overrule-crowd.md): One drifting clock convicted an aircraft that a whole hub confirmed
 - [figures-not-rerun](figures-not-rerun.md): Some stated figures were not measured on this code
+- [filter-backlog-flaps-page](filter-backlog-flaps-page.md): After an endpoint's outage, one incident was paged again and again
 - [first-repeat-takes-verdict](first-repeat-takes-verdict.md): With no counters, a first repeat took over the verdict of the sending before
 - [first-repeat-two-seqs](first-repeat-two-seqs.md): A first repeat took two `seq`s when its copies came out of order
 - [first-seen-in-spot-convicts](first-seen-in-spot-convicts.md): An aircraft that took off in a spot, on an address in use, got an incident
 - [fixless-leavers-stretch-notam](fixless-leavers-stretch-notam.md): Aircraft that never regain their fix stretch a NOTAM
 - [flicker-hides-jump](flicker-hides-jump.md): Without clocks, a jump that flickered before it held was never alerted
 - [flickering-spoof-cleared](flickering-spoof-cleared.md): A spoof that flickered was cleared while it went on
+- [float32-clock-misread](float32-clock-misread.md): A recording whose `clock` was float32 was scored, and its small spoofs were missed
 - [flushed-steps-misdate-everyone](flushed-steps-misdate-everyone.md): Steps shorter than a flush got every verdict dated early
+- [found-incident-export-cut-short](found-incident-export-cut-short.md): The export of an incident that closed as it opened stopped inside its spoof
 - [freeze-at-outage-unjudged](freeze-at-outage-unjudged.md): An aircraft that froze as an outage began got no verdict on its first messages after it
+- [freeze-invents-degraded](freeze-invents-degraded.md): Late frames from a jammed aircraft gave it a false `degraded` spell
 - [fresh-stream-starts-in-past](fresh-stream-starts-in-past.md): A new stream that was sent on started in the past
 - [frozen-backlog-stalls-shard](frozen-backlog-stalls-shard.md): Spools that held frozen aircraft stalled the whole shard
 - [frozen-cluster-doubles](frozen-cluster-doubles.md): After every process was paused, seven receptions were exported twice
+- [frozen-goes-silent](frozen-goes-silent.md): A frozen aircraft had no verdict for 10 to 34 s, while a counter showed each repeat
 - [frozen-offset-overstated](frozen-offset-overstated.md): A frozen aircraft 2 km out was said to be 30 km or more out
 - [frozen-silent-after-stall](frozen-silent-after-stall.md): An aircraft that froze during a stall got no verdicts for ten minutes
 - [full-disk-blocks-restart](full-disk-blocks-restart.md): While one disk was full, another machine's restart stopped every verdict
@@ -244,6 +289,7 @@ For each, a test stages two worlds that give the same bytes.
 - [gradual-jam-starts-late](gradual-jam-starts-late.md): A jam that aircraft entered one by one began late, and lacked its first victims
 - [group-teaches-its-spoof](group-teaches-its-spoof.md): A close group taught its spoof to the clocks, and was then clean 150 km out
 - [growth-alerts-honest](growth-alerts-honest.md): A calibrator that was behind had honest aircraft alerted, and said nothing
+- [half-a-centre-never-rejoins](half-a-centre-never-rejoins.md): One of two machines in a data centre could not rejoin without the other
 - [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
 - [healed-pause-loses](healed-pause-loses.md): A machine that was paused until it was healed lost all that its feeders sent meanwhile
 - [healed-return-closes-feeders](healed-return-closes-feeders.md): A healed machine's return closed its feeders' only connections
@@ -254,6 +300,8 @@ For each, a test stages two worlds that give the same bytes.
 - [hopping-spoof-never-alerted](hopping-spoof-never-alerted.md): A claim that hopped every second was never alerted
 - [hopping-spoof-never-cleared](hopping-spoof-never-cleared.md): The incident of a hopping spoof stayed open after it ended
 - [hover-on-shared-address](hover-on-shared-address.md): A helicopter inherited the speed of an airliner with its address
+- [hub-connections-never-part](hub-connections-never-part.md): A hub's two connections stayed on one machine
+- [hub-leaves-jammed-untracked](hub-leaves-jammed-untracked.md): The manual's hub dropped the frames that tracks need
 - [hub-list-undoes-revocation](hub-list-undoes-revocation.md): Changing a hub's list let revoked receivers and replaced UUIDs feed again
 - [hub-page-says-connected](hub-page-says-connected.md): A receiver that was taken off a hub's list was told to check its antenna
 - [hub-starved-by-strangers](hub-starved-by-strangers.md): Receivers that a hub does not list used up its allowance
@@ -271,11 +319,13 @@ For each, a test stages two worlds that give the same bytes.
 - [inherited-zero-outlives-counter](inherited-zero-outlives-counter.md): After a restart of everything, old zeros made every feed seem hours behind
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
 - [interrupted-encrypt-goes-plain](interrupted-encrypt-goes-plain.md): If the first `backup --encrypt` was interrupted, the next run made a plain backup
+- [islands-slow-every-tick](islands-slow-every-tick.md): Regions of many polygons slowed every tick
 - [jam-hides-lost-coverage](jam-hides-lost-coverage.md): Under a jam or a wide spoof, receivers that fell silent opened no gap
 - [jam-in-backlog-unlisted](jam-in-backlog-unlisted.md): A jam that was heard only in a backlog left no spell and no event
 - [jam-under-way-unseen](jam-under-way-unseen.md): A jam that was under way when listening began opened no event
 - [jammed-aircraft-vanish](jammed-aircraft-vanish.md): Jammed aircraft vanished
 - [jammed-clocks-leave-radius](jammed-clocks-leave-radius.md): When a jammer struck the receivers' clocks too, points left their radius
+- [jammed-entrant-has-no-spell](jammed-entrant-has-no-spell.md): An operator was sent the tracks of jammed aircraft that flew into its region, but no spell or notice
 - [jamming-outlasts-jammer](jamming-outlasts-jammer.md): Aircraft that never regained their fix kept an event open after the jammer stopped
 - [jittery-feeds-merge-repeats](jittery-feeds-merge-repeats.md): Feeds that flush slowly left repeats with no verdict
 - [joining-gives-dead-answers](joining-gives-dead-answers.md): Joining could give a dead UUID, or a link that browsers refuse
@@ -287,6 +337,7 @@ For each, a test stages two worlds that give the same bytes.
 - [large-region-stalls-scorers](large-region-stalls-scorers.md): With one large region, each change to the registry delayed all verdicts
 - [late-clients-fall-further-behind](late-clients-fall-further-behind.md): Clients circled the gateways while one shard was late
 - [late-feeder-moves](late-feeder-moves.md): Feeders that moved while they were behind had messages judged twice
+- [late-found-event-stays-open](late-found-event-stays-open.md): An event that a second look found stayed open, though all its victims were cleared
 - [late-retrace-is-clean](late-retrace-is-clean.md): A late message that claimed its aircraft's own earlier path was `clean`
 - [late-second-connection-doubles](late-second-connection-doubles.md): A late second connection's copies got verdicts of their own, and opened incidents
 - [late-spoof-before-incident](late-spoof-before-incident.md): A spoof in a backlog opened no incident, if another followed within a minute
@@ -295,6 +346,7 @@ For each, a test stages two worlds that give the same bytes.
 - [late-turn-misdated](late-turn-misdated.md): A turning aircraft's late verdicts had the wrong `time`
 - [late-verdict-unrouted](late-verdict-unrouted.md): A late verdict with no position missed its aircraft's operator
 - [late-verdicts-overlooked](late-verdicts-overlooked.md): `rescore` and exports by area overlooked what was judged over ten minutes late
+- [later-operator-paged-twice](later-operator-paged-twice.md): An operator that an event reached later was paged for its first victim too
 - [later-step-blinds-look](later-step-blinds-look.md): A second look lost its clocks to a step that was still to come
 - [layout-on-full-disk-stops-machine](layout-on-full-disk-stops-machine.md): A new layout stopped a machine whose disk was full
 - [leak-cure-holds-webhooks](leak-cure-holds-webhooks.md): The runbook's cure for a leaked folder left every webhook silent
@@ -307,12 +359,15 @@ For each, a test stages two worlds that give the same bytes.
 - [limit-late-after-pause](limit-late-after-pause.md): After a pause, verdicts were `clean` beyond a limit that was lowered during it
 - [local-checkpoint-skips-handover](local-checkpoint-skips-handover.md): After a change of engine, a scorer can restart from the old writer's state
 - [locate-stops-last-scorer](locate-stops-last-scorer.md): `machines locate` stopped a shard's only live scorer
+- [logout-deletes-proof](logout-deletes-proof.md): A logout deleted a running server's proof
 - [lone-frozen-backlog-unjudged](lone-frozen-backlog-unjudged.md): A frozen aircraft's backlog got no verdicts if its hearers heard no other
+- [lone-replay-goes-silent](lone-replay-goes-silent.md): The only aircraft in its sky went silent, and was `lost`, once its own track was replayed to it
 - [lone-stamp-loses-queue](lone-stamp-loses-queue.md): A timestamp that is too high can cost a queued feed part of its lag
-- [long-cut-judges-twice](long-cut-judges-twice.md): After a cut of ten minutes, some of its messages got a second, late verdict
+- [long-cut-judges-twice](long-cut-judges-twice.md): After a cut of ten minutes, some of its messages get a second, late verdict
 - [long-entry-extra-verdict](long-entry-extra-verdict.md): A long entry of a reception log gave a repeat three verdicts
 - [long-lines-stop-clients](long-lines-stop-clients.md): A client with the usual limit on a line could not resume the verdict stream
 - [long-spool-taken-for-flood](long-spool-taken-for-flood.md): A long spool that was dated before its feed's last frame was taken for a flood
+- [look-names-honest-verdict](look-names-honest-verdict.md): A second look's alert named the verdict of an honest message
 - [loop-in-backlog-unjudged](loop-in-backlog-unjudged.md): A looping claim's lap got no verdicts, if it came in a backlog
 - [looping-spoof-unjudged](looping-spoof-unjudged.md): A spoof that played one stretch of track again and again lost verdicts
 - [lost-authority-blocks-replace](lost-authority-blocks-replace.md): With the authority's key lost, a dead machine could be neither replaced nor removed
@@ -320,9 +375,10 @@ For each, a test stages two worlds that give the same bytes.
 - [lost-check-loosened](lost-check-loosened.md): "Lost is told" was loosened after it failed
 - [lost-early-after-hidden-repeat](lost-early-after-hidden-repeat.md): `lost` came early if an aircraft's last message was a repeat that no receiver showed
 - [lost-early-after-upgrade](lost-early-after-upgrade.md): `lost` came early after an upgrade
+- [lost-fix-leaves-spell-unheard](lost-fix-leaves-spell-unheard.md): A fix that degraded and was then lost stayed `degraded` for 90 s, and ended as `unheard`
 - [lost-segment-stops-backups](lost-segment-stops-backups.md): One lost archive file stopped every backup and removal for good
 - [lost-waits-for-settling](lost-waits-for-settling.md): `lost` waits for a backlog's message to settle
-- [lost-waits-for-thawed-copies](lost-waits-for-thawed-copies.md): After an outage with a paused node, `lost` could come after a status that said all was on time
+- [lost-waits-for-thawed-copies](lost-waits-for-thawed-copies.md): After an outage with a paused node, `lost` could come after a status that says all is on time
 - [lost-wrong-or-missing](lost-wrong-or-missing.md): `lost` came for an aircraft that was heard, and late verdicts left out its incident
 - [low-claim-tracks-mirror-image](low-claim-tracks-mirror-image.md): A false low altitude put a track on its mirror image
 - [machines-outage-hides-spoof](machines-outage-hides-spoof.md): A spoof that came and went while two machines were down was never alerted
@@ -344,6 +400,7 @@ For each, a test stages two worlds that give the same bytes.
 - [misspelled-scenario-field](misspelled-scenario-field.md): `--set` ignored a misspelled name inside JSON
 - [mlat-results-convict-jammed](mlat-results-convict-jammed.md): Looped-back MLAT results got honest jammed aircraft incidents
 - [model-folder-copied-whole](model-folder-copied-whole.md): `--model` copied every file in the model's folder to every machine
+- [moved-folder-deletes-replicas](moved-folder-deletes-replicas.md): Moving a single server's folder deleted two of its three replicas
 - [moved-gap-untold](moved-gap-untold.md): An outage that moved was never told
 - [moved-receiver](moved-receiver.md): Correcting a receiver's site recorded some receptions twice
 - [moved-relay-exported-twice](moved-relay-exported-twice.md): What a counterless relay sent again was exported twice
@@ -352,9 +409,11 @@ For each, a test stages two worlds that give the same bytes.
 - [nats-fixes-refused](nats-fixes-refused.md): nats-server had mended losses that Skywatch's version still had
 - [near-images-convict](near-images-convict.md): A list of sites that are all a few hundred kilometres out convicts honest aircraft
 - [near-swapped-sites-convict](near-swapped-sites-convict.md): Swapped sites that are only a few hundred kilometres out convict honest aircraft
+- [needless-ends-notify](needless-ends-notify.md): Each victim that left an event notified the person again
 - [neighbour-keeps-event-open](neighbour-keeps-event-open.md): A neighbouring source kept an event open after its own had stopped
 - [new-engine-misses-jump](new-engine-misses-jump.md): A jump just as a shard changes engine is missed, if no clocks time it
 - [new-engine-repeats-point](new-engine-repeats-point.md): A change of engine repeated a track point
+- [new-owner-sees-old-site](new-owner-sees-old-site.md): A receiver's new owner was shown the first owner's home
 - [new-secret-stops-area-events](new-secret-stops-area-events.md): A new secret stopped a webhook's area events
 - [new-writer-misses-points](new-writer-misses-points.md): A new writer's first track points missed an incident's distant operators
 - [newcomer-outvotes-proven](newcomer-outvotes-proven.md): A receiver on probation got proven receivers' messages outvoted
@@ -372,11 +431,15 @@ For each, a test stages two worlds that give the same bytes.
 - [object-lock-bucket-refused](object-lock-bucket-refused.md): No upload could go to a bucket with Object Lock
 - [old-backlog-judged-again](old-backlog-judged-again.md): A backlog from before a counter restarted gave a few aircraft second, late verdicts
 - [old-backlog-second-seq](old-backlog-second-seq.md): A copy over ten minutes late took a second seq
+- [old-copy-runs-own-cluster](old-copy-runs-own-cluster.md): A single server's old folder ran a second cluster at the first's address
 - [old-event-mark-vanishes](old-event-mark-vanishes.md): A mark on a past area event was answered 200, and never showed
+- [old-layout-opens-gate](old-layout-opens-gate.md): A folder from before the growth to five passed the gate, and saved data was lost
 - [old-positions-false-incidents](old-positions-false-incidents.md): Honest positions 1.2 to 1.75 s old, on an airway off a coast, opened incidents
 - [old-replay-lacks-second-looks](old-replay-lacks-second-looks.md): Replay through an earlier engine left out its second looks
 - [old-scrape-token-when-cut-off](old-scrape-token-when-cut-off.md): `tokens scrape` passed while a cut-off machine took the old token
 - [old-spool-counts-as-full](old-spool-counts-as-full.md): An empty spool of 4e097ac counted as full
+- [one-address-burst-stalls-shard](one-address-burst-stalls-shard.md): One burst of positions for one address stopped its shard for good
+- [one-bad-address-ends-watch](one-bad-address-ends-watch.md): `watch` ended if one address refused while the others were briefly out of reach
 - [one-bad-certificate-ends-watch](one-bad-certificate-ends-watch.md): One gateway's expired certificate ended `watch`
 - [one-cpr-zone-shift](one-cpr-zone-shift.md): A claim that jumped by one CPR zone was decoded to the true place
 - [one-drag-withholds-clocks](one-drag-withholds-clocks.md): One dragged aircraft had a district's clocks forgotten, and honest ones were alerted
@@ -390,9 +453,11 @@ For each, a test stages two worlds that give the same bytes.
 - [overlapping-backups-roll-back](overlapping-backups-roll-back.md): Of two backups to one store that overlapped, the older replaced the newer
 - [overload-convicts](overload-convicts.md): A machine that could not carry its load alerted honest aircraft
 - [overload-judges-twice](overload-judges-twice.md): In an overload, a message whose copies waited at two ingest nodes got two late verdicts
+- [padded-callsign-evades-fleet](padded-callsign-evades-fleet.md): A callsign with a leading space was shown as FIN77, and was not in the fleet FIN
 - [padding-holds-up-alerts](padding-holds-up-alerts.md): Padding for proxies held up alerts on a thin line
 - [page-answers-for-dead-connection](page-answers-for-dead-connection.md): A dead connection answered for a working receiver
 - [page-never-resolved](page-never-resolved.md): An Alertmanager page outlived its incident by a day
+- [page-never-resolves](page-never-resolves.md): No page resolved if the cluster's clock led Alertmanager's
 - [parked-aircraft-open-jamming](parked-aircraft-open-jamming.md): Parked aircraft were tracked, and opened a jamming event
 - [parked-export-quadratic](parked-export-quadratic.md): `export` took time by the square of a parked transmitter's rows
 - [parted-echo-doubles](parted-echo-doubles.md): An echo that a freeze parted from its original was taken for a repeat
@@ -402,10 +467,13 @@ For each, a test stages two worlds that give the same bytes.
 - [period-drops-jammed-frames](period-drops-jammed-frames.md): A period left out the frames of jammed aircraft
 - [periods-export-twice](periods-export-twice.md): Exports of periods that meet had receptions twice
 - [portless-nodes-end-order](portless-nodes-end-order.md): Ingest nodes with no ports outvoted those with feeders
+- [prefix-fleet-misses-lost](prefix-fleet-misses-lost.md): After a stall of over a minute, a fleet of callsigns was not sent `lost`
 - [pressure-altitude-false-incidents](pressure-altitude-false-incidents.md): Warm air over a city opened incidents on honest aircraft
+- [priority-port-is-open](priority-port-is-open.md): The manual's first recipe for tar1090 opened an input with no login
 - [property-test-leaves-out](property-test-leaves-out.md): The engine's property test left out the faults that broke it
 - [proxy-404-ends-watch](proxy-404-ends-watch.md): A proxy's 404 ended `watch`
 - [proxy-404-stops-console-reload](proxy-404-stops-console-reload.md): A console that is reloaded behind a proxy's 404 never opens
+- [pulsing-jam-stops-alerts](pulsing-jam-stops-alerts.md): A pulsing jammer stopped every alert
 - [pulsing-jammer-ends](pulsing-jammer-ends.md): A pulsing jammer's event ended while its victims were jammed
 - [put-back-mixes-shards](put-back-mixes-shards.md): A backup's rescued verdicts were read as another shard's
 - [queued-crowd-misdated](queued-crowd-misdated.md): When every feed was 2 s late, one undated copy misdated its message
@@ -421,6 +489,7 @@ For each, a test stages two worlds that give the same bytes.
 - [reconnect-ends-quarantine](reconnect-ends-quarantine.md): Reconnecting ended a quarantine
 - [redial-merges-steady-levels](redial-merges-steady-levels.md): `export` dropped and misdated receptions after a feeder with no counter redialled
 - [region-change-misroutes](region-change-misroutes.md): After a region changed, revisions and `lost` went to the wrong operator
+- [regional-queue-says-on-time](regional-queue-says-on-time.md): A queue in front of one region left its status on time
 - [relay-waits-for-others-backlog](relay-waits-for-others-backlog.md): A live `skywatch feed` waited for other feeders' backlogs
 - [relearned-clocks-convict](relearned-clocks-convict.md): Clocks learned afresh amid spoofing gave 15 false incidents
 - [relisted-hub-member-unjudged](relisted-hub-member-unjudged.md): A hub's receiver that was listed again during a pause went unjudged
@@ -436,6 +505,7 @@ For each, a test stages two worlds that give the same bytes.
 - [repeats-lost-on-paused-node](repeats-lost-on-paused-node.md): Repeats that only a paused node heard got no verdicts
 - [replace-stops-live-machine](replace-stops-live-machine.md): `machines replace` with a live machine's name ended the majority
 - [replace-takes-last-scorer](replace-takes-last-scorer.md): `machines replace` of a healed machine took running nodes to one that had not started
+- [replaced-machine-swallows-feeders](replaced-machine-swallows-feeders.md): A machine that was replaced while it was only cut off kept its feeders
 - [replay-waits-on-frozen-gateway](replay-waits-on-frozen-gateway.md): The client waited 135 s for a replay from a frozen gateway
 - [replayed-frames-unjudged](replayed-frames-unjudged.md): A replay of an aircraft that flew on got no verdict and no alert
 - [report-disagrees](report-disagrees.md): A report disagreed with its own rows and with its event's page
@@ -455,6 +525,7 @@ For each, a test stages two worlds that give the same bytes.
 - [restore-forgets-withdrawn-uuids](restore-forgets-withdrawn-uuids.md): After a restore, a hub's list could bring back a revoked UUID
 - [restore-ignored-on-used-disks](restore-ignored-on-used-disks.md): A restored cluster that was given the old one's disks discarded the backup
 - [restore-repeats-webhooks](restore-repeats-webhooks.md): After a restore, delivered alerts came under another `webhook-id`
+- [restore-shows-admin-audit](restore-shows-admin-audit.md): After a restore, operators could read the administrator's audit records
 - [restore-skips-alerts](restore-skips-alerts.md): After a restore, resuming by `seq` skipped alerts
 - [restored-gap-understates](restored-gap-understates.md): A gap that was restored in stages ended as a small one
 - [restored-sample-differs](restored-sample-differs.md): After a restore, `replay --sample` drew verdicts whose input was thinned
@@ -465,6 +536,7 @@ For each, a test stages two worlds that give the same bytes.
 - [retry-keeps-old-site](retry-keeps-old-site.md): A corrected second try at joining kept the first site
 - [reused-id-reads-predecessor](reused-id-reads-predecessor.md): A new operator with a revoked one's id read its alerts and notes
 - [reused-name-holds-balance](reused-name-holds-balance.md): A machine added under a removed machine's name was no storage member for five minutes
+- [revision-postdates-copy](revision-postdates-copy.md): A revision named copies that had arrived before its `time`
 - [revocation-drops-unread](revocation-drops-unread.md): A revocation drops what a paused node has not yet read
 - [revoked-feeder-judged-after-cut](revoked-feeder-judged-after-cut.md): What a revoked feeder sent to a cut-off data centre was judged
 - [revoked-receiver-recorded-after-pause](revoked-receiver-recorded-after-pause.md): An ingest node that was paused took frames from revoked receivers
@@ -475,17 +547,21 @@ For each, a test stages two worlds that give the same bytes.
 - [rotation-keeps-slipped-authority](rotation-keeps-slipped-authority.md): An authority or password that was slipped in during a rotation outlived it
 - [rotation-shows-partial](rotation-shows-partial.md): Rotating the credentials showed `partial` for a few seconds
 - [rounded-sites](rounded-sites.md): Sites rounded to two decimals opened incidents on honest aircraft
+- [route-clear-where-others-were-struck](route-clear-where-others-were-struck.md): A route was `clear` where another operator's aircraft had just been jammed
 - [route-clear-where-struck](route-clear-where-struck.md): A route was `clear` at the place where an aircraft had just been jammed
 - [row-number-names-operator](row-number-names-operator.md): A region with no `id` property took its row's number
 - [sample-mistakes-engine](sample-mistakes-engine.md): After an upgrade was undone and done again, `replay --sample` drew verdicts that it could not compute
 - [sampled-verdicts-unreceived](sampled-verdicts-unreceived.md): A test found 278 of 1,000 replayed verdicts unreceived
 - [saved-site-says-not-connected](saved-site-says-not-connected.md): Saving a site said that the receiver was not connected
+- [sbs-blanks-honest-aircraft](sbs-blanks-honest-aircraft.md): True positions, sent to a hub, froze honest aircraft on its map
 - [scrape-token-in-log](scrape-token-in-log.md): A scrape token with a Windows line ending was written to the supervisor's log
 - [search-gives-false-all-clear](search-gives-false-all-clear.md): Searches found nothing where something had happened
 - [search-says-none](search-says-none.md): Search said "none" when it could not know
+- [search-windows-changed](search-windows-changed.md): Searches by `since` and `until` changed their meaning in 0.6, with no upgrade step
 - [second-finish-empties-segment](second-finish-empties-segment.md): A second attempt to finish a segment replaced it with an empty one
 - [second-jammer-is-silent](second-jammer-is-silent.md): A second jammer was hidden by the first one's mark
 - [second-lap-unjudged](second-lap-unjudged.md): Bytes that came round again got no verdict, though a counter showed both sendings
+- [second-look-ends-live-spell](second-look-ends-live-spell.md): A past spoof that a second look found ended the spell of the present one
 - [second-passing-error-drops-spool](second-passing-error-drops-spool.md): A second passing error still cost `skywatch feed` a file of its spool
 - [second-path-copy-judged-again](second-path-copy-judged-again.md): A second connection's copy of a closed message took a second verdict
 - [second-rejoin-leaves-replica-deaf](second-rejoin-leaves-replica-deaf.md): A server that joined its lanes in two steps heard no leader in some
@@ -498,26 +574,36 @@ For each, a test stages two worlds that give the same bytes.
 - [shared-uuid-takes-turns](shared-uuid-takes-turns.md): Two stations with one UUID took turns, and were never quarantined
 - [short-export-misses-named-id](short-export-misses-named-id.md): A short period's export could lack an id that a verdict names, or repeat its neighbour's row
 - [short-gap-opens-jamming](short-gap-opens-jamming.md): A gap of 3 s in a region's feeds opened a jamming event
+- [short-spoof-has-no-callsign](short-spoof-has-no-callsign.md): A short spoof's spell had no callsign
+- [shown-order-ignored](shown-order-ignored.md): A message took a `seq` after a later one, though a counter that heard both had shown their order
 - [shrink-strands-archive](shrink-strands-archive.md): Removals that overlapped stopped all three archivers of a segment before it was copied
+- [side-job-ends-scorer](side-job-ends-scorer.md): An error in a metric, in tracing or in training ended a shard's writer
+- [side-job-stops-alerts](side-job-stops-alerts.md): An error beside the alerts ended the dispatcher, or dropped a spell in silence
 - [signal-fractions-become-unknown](signal-fractions-become-unknown.md): Signal levels from 0 to 1 were read as unknown
 - [silence-counts-as-recovery](silence-counts-as-recovery.md): Victims that were next heard sound, far away, ended their event
 - [silent-receivers-hide-gap](silent-receivers-hide-gap.md): Receivers that fell silent but stayed connected hid much of their gap
 - [since-skips-verdicts](since-skips-verdicts.md): `export verdicts --since` could leave out the period's first verdicts
 - [six-tabs-starve-console](six-tabs-starve-console.md): Six tabs of the console show no new incident once the other gateway dies
 - [skipped-shards-claim-old-engine](skipped-shards-claim-old-engine.md): After two quick reshards, `replay --sample` spoke of a release that never ran
+- [slack-added-in-event-is-silent](slack-added-in-event-is-silent.md): An address that was added during an event was never paged
+- [slow-clock-sets-time](slow-clock-sets-time.md): One slow clock became cluster time, if the third machine started later
+- [slow-dns-strands-streams](slow-dns-strands-streams.md): While the first name server was dead, the client's streams reached no gateway
 - [slow-drag-bends-clocks](slow-drag-bends-clocks.md): Clocks followed a slow drag-off of a holding stack, which stayed clean 6 km out
 - [slow-drain](slow-drain.md): A backlog drained at one fixed rate
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
 - [slow-feeds-level-themselves](slow-feeds-level-themselves.md): Slow feeds that were tied only to each other passed for prompt
+- [slow-feeds-lose-seq](slow-feeds-lose-seq.md): Feeds that were steadily 1.7 s behind the others made 1% of messages late
 - [slow-group-says-sent](slow-group-says-sent.md): At a cold start, a slow group's first zeros can give a late `sent`
 - [slow-line-backlog-unjudged](slow-line-backlog-unjudged.md): A backlog from a slow line was taken for a flood
 - [slow-link-says-live](slow-link-says-live.md): On a slow line, old verdicts came with `delayed: false`
 - [slow-second-connection-quarantines](slow-second-connection-quarantines.md): A connection that stayed 12 s behind was taken for a second station
 - [slow-store-never-takes](slow-store-never-takes.md): A slow store could never take a large file
 - [slow-twin-backdates](slow-twin-backdates.md): A slow second connection with no counter backdated its receiver's prompt copies
+- [slow-twin-judged-again](slow-twin-judged-again.md): The slower connection of a receiver with no counter got repeated bytes judged twice
 - [slow-twin-of-backlog-doubled](slow-twin-of-backlog-doubled.md): A slower path's copies of a paused node's backlog were exported twice
 - [slow-upgrade-judges-twice](slow-upgrade-judges-twice.md): An upgrade that took over ten minutes gave the last messages a second verdict
 - [slow-uplink-misdates-spool](slow-uplink-misdates-spool.md): A spool that drained over a slow uplink was misdated
+- [slow-upload-never-retried](slow-upload-never-retried.md): One passing fault of an object store ended a backup
 - [slower-path-misorders](slower-path-misorders.md): A slower second path puts messages against both orders
 - [small-spoof-cleared-and-reopened](small-spoof-cleared-and-reopened.md): A steady 720 m spoof was cleared, and opened again
 - [small-untruths](small-untruths.md): Small false statements in the console
@@ -527,6 +613,7 @@ For each, a test stages two worlds that give the same bytes.
 - [spoofed-neighbours-convict-honest](spoofed-neighbours-convict-honest.md): On a thin coast, spoofed aircraft got their honest neighbours incidents
 - [spoofed-start-hides-drag](spoofed-start-hides-drag.md): Spoofed aircraft at a start left good clocks ten times coarser for minutes
 - [spoofed-start-never-alerted](spoofed-start-never-alerted.md): If most aircraft had offsets of their own when clocks were learned, none was alerted
+- [spoofed-then-jammed-misplaced](spoofed-then-jammed-misplaced.md): A spoofed aircraft that lost its fix was placed up to 138 km out, with a radius under 1 km
 - [spoofed-twice-silent](spoofed-twice-silent.md): An aircraft spoofed to one place a second time got no verdicts
 - [spoofing-outlasts-spoofer](spoofing-outlasts-spoofer.md): A victim that stayed wrong kept its event open, and widened its NOTAM
 - [spool-late-under-on-time](spool-late-under-on-time.md): After an outage, no status covered what `skywatch feed` still held
@@ -538,6 +625,7 @@ For each, a test stages two worlds that give the same bytes.
 - [stall-drops-new-feeders](stall-drops-new-feeders.md): A node that stalled while feeders were naming themselves closed them unread
 - [stall-ends-area-event](stall-ends-area-event.md): A stall ended an area event whose attack went on
 - [stall-hides-area-event](stall-hides-area-event.md): An attack inside a stall was never posted as an area event
+- [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`
 - [status-says-on-time](status-says-on-time.md): A cut from a few feeders, or a long one, showed in no status
@@ -546,6 +634,7 @@ For each, a test stages two worlds that give the same bytes.
 - [stepped-counters-misdate-everyone](stepped-counters-misdate-everyone.md): Counters that step back alike get every verdict dated early
 - [steps-in-queues-convict](steps-in-queues-convict.md): Counters that all step back in a queue can get an honest aircraft an incident
 - [stop-kills-draining-ingest](stop-kills-draining-ingest.md): An orderly stop killed an ingest node that was still reading
+- [stopped-in-turn-waits](stopped-in-turn-waits.md): Three machines were stopped in turn, and two of them could not start without the third
 - [stopped-track-looks-current](stopped-track-looks-current.md): A jammed aircraft's last tracked place was drawn as current
 - [store-backup-never-mends](store-backup-never-mends.md): One flipped bit in a store's backup failed every later `backup`
 - [store-drops-session-token](store-drops-session-token.md): A temporary key was refused as unknown
@@ -559,10 +648,13 @@ For each, a test stages two worlds that give the same bytes.
 - [streams-pause](streams-pause.md): Streams hang behind two proxies, and pause on a slow link
 - [stuck-altitude-misplaces-track](stuck-altitude-misplaces-track.md): A stuck altitude put a track 30 km out, with a radius of 0.4 km
 - [stuck-counter-export-drops](stuck-counter-export-drops.md): `export` dropped repeats from a receiver whose counter is stuck
+- [stuck-victims-unpaged](stuck-victims-unpaged.md): Victims that stayed spoofed had no page once their event had ended
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one
+- [takeover-waits-for-dispatcher](takeover-waits-for-dispatcher.md): With a fleet of callsigns, a scorer's takeover waited for the dispatcher's whole state
 - [thin-return-is-late](thin-return-is-late.md): When a thinly heard spoof ended, prompt messages got late verdicts
 - [thin-survey-convicts](thin-survey-convicts.md): In a thin network whose sites are kilometres out, the survey was late or too sure
 - [thin-traffic-hides-lost-sign](thin-traffic-hides-lost-sign.md): Without counters, a list that lacked its minus signs convicted thin traffic
+- [thinned-backup-never-mends](thinned-backup-never-mends.md): One bad bit in a backup's thinned segment was never mended
 - [third-secret-drops-first](third-secret-drops-first.md): Two `webhooks add` in a day ended the handler's secret at once
 - [three-forgers-frame](three-forgers-frame.md): Three forgers framed an aircraft that more honest receivers heard
 - [times-from-zero-crash](times-from-zero-crash.md): A recording that counted from 0 crashed `score`
@@ -571,6 +663,7 @@ For each, a test stages two worlds that give the same bytes.
 - [town-clean-130-km-out](town-clean-130-km-out.md): Aircraft 130 km out were clean to 13 km, where all receivers stood in one town
 - [track-on-wrong-side](track-on-wrong-side.md): A low aircraft with three hearers was tracked 30 km out, with a radius of 2 km
 - [traffic-forgets-at-reshard](traffic-forgets-at-reshard.md): `/v1/traffic` left aircraft out after a reshard
+- [traffic-requests-starve-streams](traffic-requests-starve-streams.md): One operator's burst of requests made another's stream silent and late
 - [trim-forgets-acks](trim-forgets-acks.md): A stream that resumed by its acks could start again from alert 1
 - [trimmed-alert-renews](trimmed-alert-renews.md): An upgrade after a long stop could undo an acknowledgement
 - [true-position-is-last-hop](true-position-is-last-hop.md): When a spoof moved to a new false place, the alert gave the last one as the truth
@@ -584,9 +677,11 @@ For each, a test stages two worlds that give the same bytes.
 - [two-connections-lose](two-connections-lose.md): Two connections could lose receptions
 - [two-exports-hang](two-exports-hang.md): Of two exports of a stopped folder, one hung for good
 - [two-feeders-hide-spoof](two-feeders-hide-spoof.md): Feeders that report false positions can hide a thinly heard jump
+- [two-filters-hide-spoof](two-filters-hide-spoof.md): Two filters together hid a confirmed spoof
 - [two-redials-exported-twice](two-redials-exported-twice.md): Two connections with no counter that redialled in turn were exported twice
 - [two-reshards-livelock](two-reshards-livelock.md): Two reshards close together stopped all verdicts for good
 - [two-rotations-shut-out](two-rotations-shut-out.md): Two rotations that overlapped shut a machine out
+- [two-silent-nodes-only-partial](two-silent-nodes-only-partial.md): With ingest nodes behind in two data centres, the status was only `partial`
 - [two-stalls-undate-feeds](two-stalls-undate-feeds.md): After two stalls close together, feeds with no counter counted as a backlog for good
 - [two-streams-say-live](two-streams-say-live.md): A client that follows both streams says "live" while its alerts are stalled
 - [two-transmitters-out-of-order](two-transmitters-out-of-order.md): Two transmitters in formation on one address were numbered out of order
@@ -595,11 +690,14 @@ For each, a test stages two worlds that give the same bytes.
 - [undone-revocation-empties-export](undone-revocation-empties-export.md): After a revocation was undone, the operator's exports of its past were empty
 - [uneven-connections-double](uneven-connections-double.md): With no counter, a slower second connection doubled the receptions of repeated bytes
 - [unheard-jam-is-ended](unheard-jam-is-ended.md): A jam whose receivers dropped out was declared ended
+- [unit-from-home-cannot-start](unit-from-home-cannot-start.md): The systemd unit could not start an installation in a home folder
 - [unknown-uuid-refused-unproved](unknown-uuid-refused-unproved.md): A node with no majority refused a newly enrolled feeder unread
 - [unreached-id-blocks-others](unreached-id-blocks-others.md): One operator's unreached id stopped others from resuming
 - [unreached-id-gives-silence](unreached-id-gives-silence.md): An unreached event id gave no verdicts, and said that all was on time
 - [unreached-seq-skips-alerts](unreached-seq-skips-alerts.md): An unreached `seq` was accepted during a storage fault
+- [unsafe-file-system](unsafe-file-system.md): `serve` began its data on file systems that can lose confirmed writes
 - [unseen-step-passes-for-proof](unseen-step-passes-for-proof.md): Counters that step unseen in a queue can give a false `sent`
+- [unstarted-machines-block-reboot](unstarted-machines-block-reboot.md): Machines that had been added, and had never run, kept a single server from restarting
 - [until-drops-verdicts](until-drops-verdicts.md): `--until` at a segment's edge dropped a tick
 - [unwritable-log-ends-restarts](unwritable-log-ends-restarts.md): Once the supervisor could not write its log, dead nodes stayed dead
 - [up-starts-failed-restore](up-starts-failed-restore.md): `up` started the folder of a `restore` that did not finish
@@ -610,6 +708,7 @@ For each, a test stages two worlds that give the same bytes.
 - [upgrade-unplaces-jammed](upgrade-unplaces-jammed.md): A change of engine forgot when and where each fix was lost
 - [uptime-taken-for-queue](uptime-taken-for-queue.md): A receiver that restarted as it redialled had its verdicts dated days early
 - [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
+- [views-trust-damaged-copy](views-trust-damaged-copy.md): `views` took a damaged copy of a segment, and silently lacked its rows
 - [waiting-copy-lost](waiting-copy-lost.md): A crash can cost more than the last second of what one connection alone brought
 - [watch-skips-alerts-on-reconnect](watch-skips-alerts-on-reconnect.md): `watch` lost alerts if it reconnected before its first
 - [weak-transmitter-convicted](weak-transmitter-convicted.md): Without clocks, an honest aircraft with a weak transmitter got an incident
@@ -623,6 +722,8 @@ For each, a test stages two worlds that give the same bytes.
 - [whole-second-times-hide-jumps](whole-second-times-hide-jumps.md): With no counters, times in whole seconds hid jumps
 - [wide-box-inside-out](wide-box-inside-out.md): A box from -120° to 120° was read as the Pacific
 - [wide-jam-told-twice](wide-jam-told-twice.md): One jammer over thin traffic was told as two events
+- [wobbling-repeats-unjudged](wobbling-repeats-unjudged.md): With no counters, bytes that come back with others in between are short of a verdict
+- [writers-depose-each-other](writers-depose-each-other.md): Two nodes deposed each other for ever over one long piece of work
 - [wrong-height-nothing-to-fix](wrong-height-nothing-to-fix.md): A height that was kilometres out got "There is nothing to fix"
 - [wrong-heights-convict](wrong-heights-convict.md): In a high city, receivers listed at the wrong height opened incidents on honest aircraft
 - [wrong-site-on-a-chain](wrong-site-on-a-chain.md): On a chain of receivers, one site that is 3 km or more out can open an incident

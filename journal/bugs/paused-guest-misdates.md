@@ -1,6 +1,6 @@
 # A pause of one virtual machine doubled verdicts, misdated them, and stopped every track
 
-Cured, but for [what is left](#what-is-left). Found by an independent test of the core under faults.
+**Open** for [what is left](#what-is-left), and otherwise cured. Found by an independent test of the core under faults.
 
 **How it showed.** One of three machines was paused for 2.9 s, and its clocks stood still. Up to 494 messages got two verdicts, and up to 9,183 verdicts were `sent` and 2.4 s early.
 There was no track point for minutes, where the same freeze with running clocks gave 578.

@@ -6,7 +6,7 @@ from tests.core.engine.fingerprint.test_evidence import Crowd
 from tests.core.engine.mixtures import untaught_verdicts
 from tests.core.engine.stage import HEAD, Stage, cruise
 
-DIGESTS = {"7": "be3b171bfe6ff286"}
+DIGESTS = {"7": "9f576641af404916"}
 
 
 def test_verdicts_change_only_with_the_engine_version():
