@@ -350,6 +350,7 @@ For each, a test stages two worlds that give the same bytes.
 - [later-step-blinds-look](later-step-blinds-look.md): A second look lost its clocks to a step that was still to come
 - [layout-on-full-disk-stops-machine](layout-on-full-disk-stops-machine.md): A new layout stopped a machine whose disk was full
 - [leak-cure-holds-webhooks](leak-cure-holds-webhooks.md): The runbook's cure for a leaked folder left every webhook silent
+- [leap-in-catch-up-misdates](leap-in-catch-up-misdates.md): While a scorer caught up, one counter's leap was taken for a stale node
 - [level-spoof-blamed-on-altitude](level-spoof-blamed-on-altitude.md): A level spoof was confirmed as a false altitude
 - [level-spread-is-nan](level-spread-is-nan.md): A receiver's learned spread of levels was NaN
 - [lifted-retention-thins-store](lifted-retention-thins-store.md): A retention that was lifted during a store's outage still thinned a segment

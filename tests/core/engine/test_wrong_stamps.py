@@ -55,6 +55,15 @@ def test_one_counter_is_believed_only_if_it_makes_the_log_prompt():
     assert stamps_after_mending(NOW - 9, [NOW - 4]) == {NOW - 9}
 
 
+def test_one_counter_that_leaps_in_a_backlog_moves_nothing():
+    radios, copies = unknown_radios(1), np.zeros(16, RECEPTION)
+    radios["zero"], radios["zero_ends"] = ZERO, NOW + 300
+    copies["server_time"], copies["flags"] = np.arange(NOW - 8, NOW, 0.5), CLOCKED
+    copies["clock"] = (copies["server_time"] + 6 - ZERO) * COUNTS_PER_S
+    assert early_sweeps([copies[3:4]], radios, NOW, []), "alone, it passes for a woken node's"
+    assert not early_sweeps([copies[:8], copies[8:]], radios, NOW, [])
+
+
 def test_late_zeros_move_no_stamp_of_a_prompt_log():
     assert stamps_after_mending(NOW - 0.3, [NOW] * 5) == {NOW - 0.3}
 

@@ -30,6 +30,7 @@ _RECENT_S: Final = 0.6  # a stamp so near to the latest possible time is believe
 _PROMPT_S: Final = 1.2  # a lead of one counts only this near to now, as one counter may have leapt
 _KEPT_S: Final = 3.0  # a sweep's second copies are recorded later, and may have no counter
 _SWEEP: Final = np.dtype([("ingest", "i8"), ("stamp", "f8"), ("time", "f8")], align=True)
+_VOTE: Final = np.dtype([*_SWEEP.descr, ("lead", "i8")], align=True)
 
 
 class Restamp(NamedTuple):
@@ -51,15 +52,26 @@ def early_sweeps(
 ) -> list[Restamp]:
     """Of a tick, given the last tick's. One with no vote is as far out as those just before it."""
     found = {each[:2]: each for each in earlier if each.time > issued - _KEPT_S}
-    for copies in receptions:
-        sweeps = np.empty(len(copies), _SWEEP)
+    for copies in (receptions := [*receptions]):
+        sweeps = np.empty(len(copies), _VOTE)
         sweeps = sweeps[: _vote(copies, radios, issued + SAME_S, sweeps)]
-        for ingest, stamp, voted in sweeps.tolist() if found or sweeps["time"].any() else ():
+        for ingest, stamp, voted, lead in sweeps.tolist() if found or sweeps["time"].any() else ():
+            if voted and lead == 1 and _is_in_backlog(Restamp(ingest, stamp, voted), receptions):
+                voted = 0.0
             own = (it for it in found.values() if it.ingest == ingest)
             guesses = (stamp + it.time - it.stamp for it in own if it.stamp <= stamp < it.time)
             if time := voted or min(max(guesses, default=0.0), issued):
                 found.setdefault((ingest, stamp), Restamp(ingest, stamp, time))
     return [*found.values()]
+
+
+def _is_in_backlog(sweep: Restamp, receptions: Iterable[Array]) -> bool:
+    """Whether its node gave stamps in the time that it is said to have skipped.
+
+    A backlog has sweeps of every age, so any counter's leap would bring some of them to now.
+    """
+    own = (each["server_time"][each["connection"] >> 8 == sweep.ingest] for each in receptions)
+    return any(((at > sweep.stamp + _PROMPT_S) & (at < sweep.time - SAME_S)).any() for at in own)
 
 
 def restamped(batch: Batch, radios: Array, restamps: Sequence[Restamp]) -> Batch:
@@ -85,7 +97,7 @@ def _vote(copies: Array, radios: Array, latest: float, sweeps: Array) -> int:
             lead += int(early_s - copy.lag_s > APART_S) - int(early_s <= APART_S)
         if ends and lead >= 0:
             sweep, count = sweeps[count], count + 1
-            sweep.ingest, sweep.stamp = copy.connection >> 8, copy.server_time
+            sweep.ingest, sweep.stamp, sweep.lead = copy.connection >> 8, copy.server_time, lead
             time = _time_of(copies[first : row + 1], radios, latest) if lead else 0.0
             sweep.time = time * (lead > 1 or time > latest - _PROMPT_S)
         if ends:
