@@ -61,6 +61,7 @@ def test_one_counter_that_leaps_in_a_backlog_moves_nothing():
     copies["server_time"], copies["flags"] = np.arange(NOW - 8, NOW, 0.5), CLOCKED
     copies["clock"] = (copies["server_time"] + 6 - ZERO) * COUNTS_PER_S
     assert early_sweeps([copies[3:4]], radios, NOW, []), "alone, it passes for a woken node's"
+    assert not early_sweeps([copies[3:4]], radios, NOW, [], is_behind=True)
     assert not early_sweeps([copies[:8], copies[8:]], radios, NOW, [])
 
 

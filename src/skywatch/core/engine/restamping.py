@@ -48,15 +48,23 @@ def warm() -> None:
 
 
 def early_sweeps(
-    receptions: Iterable[Array], radios: Array, issued: float, earlier: Sequence[Restamp]
+    receptions: Iterable[Array],
+    radios: Array,
+    issued: float,
+    earlier: Sequence[Restamp],
+    is_behind: bool = False,
 ) -> list[Restamp]:
-    """Of a tick, given the last tick's. One with no vote is as far out as those just before it."""
+    """Of a tick, given the last tick's. One with no vote is as far out as those just before it.
+
+    A shard that `is_behind` takes every log as a backlog, a stride at a time.
+    """
     found = {each[:2]: each for each in earlier if each.time > issued - _KEPT_S}
     for copies in (receptions := [*receptions]):
         sweeps = np.empty(len(copies), _VOTE)
         sweeps = sweeps[: _vote(copies, radios, issued + SAME_S, sweeps)]
         for ingest, stamp, voted, lead in sweeps.tolist() if found or sweeps["time"].any() else ():
-            if voted and lead == 1 and _is_in_backlog(Restamp(ingest, stamp, voted), receptions):
+            sweep = Restamp(ingest, stamp, voted)
+            if voted and lead == 1 and (is_behind or _is_in_backlog(sweep, receptions)):
                 voted = 0.0
             own = (it for it in found.values() if it.ingest == ingest)
             guesses = (stamp + it.time - it.stamp for it in own if it.stamp <= stamp < it.time)

@@ -30,7 +30,7 @@ from skywatch.history.models.parts import Models
 from skywatch.live.delivery.routing import Routing
 from skywatch.live.scoring.agreement import agree, everyone
 from skywatch.live.scoring.inputs import Inputs
-from skywatch.live.scoring.pacer import Slice, TickInput
+from skywatch.live.scoring.pacer import BEHIND_S, Slice, TickInput
 from skywatch.storage.log import Store, Writer
 
 DOUBT_S: Final = LONGEST_HOLD_S + 0.6
@@ -120,6 +120,7 @@ class ShardState:
         lacks += [Lack(judged_by, due.lacking)] * bool(due.lacking)
         issued, radios = max(clock, due.now, self.progress.issued), self.models.current.model.radios
         receptions = (each.batch.receptions for each in due.slices if edition.in_force >= 4)
+        is_behind = issued - due.now > BEHIND_S
         return Progress(
             due.now,
             issued,
@@ -133,7 +134,7 @@ class ShardState:
             held_from=min(held_from, last.held_from) if is_held else held_from,
             lent_until=lent_until,
             lacks=lacks if edition.in_force >= 4 else [],
-            restamps=early_sweeps(receptions, radios, issued, last.restamps),
+            restamps=early_sweeps(receptions, radios, issued, last.restamps, is_behind),
         )
 
     async def decide(
