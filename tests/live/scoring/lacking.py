@@ -21,8 +21,11 @@ from skywatch.cluster.registry import Change, Receiver, Registry, pack_region
 from skywatch.core.engine.sequencing.ordering import LONGEST_HOLD_S
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, empty_batch
+from skywatch.core.model.model import Model
+from skywatch.core.model.sites import make_sites
 from skywatch.formats.receptions import Header, encode_entry
 from skywatch.formats.tick import Bookmark, Consumed, Progress
+from skywatch.history.models.parts import Saved
 from skywatch.live.delivery.excerpts import Watermark
 from skywatch.live.gateway.heard import heard, squares_of
 from skywatch.live.ingest.delays import awaited
@@ -194,8 +197,9 @@ class World:
         pacer = Pacer(START, dict.fromkeys(self.domains, Consumed(0, START)))
         pacer.domains, lacks = self.domains, Lacks(self.registry)
         progress = Progress(START, START, {}, 1, Bookmark(0, 0))
+        current = Saved(1, 0, Model.blank(make_sites([], [], [], [])))
         shard = SimpleNamespace(
-            models=SimpleNamespace(current=[1]), bookmark=None, has_lent_log=False
+            models=SimpleNamespace(current=current), bookmark=None, has_lent_log=False
         )
         boxes = (
             [(w, self.lat), (w + 4, self.lat), (w + 4, self.lat + 4), (w, self.lat + 4)]

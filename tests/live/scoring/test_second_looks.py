@@ -5,6 +5,7 @@ import functools
 import os
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -24,6 +25,7 @@ from skywatch.live.delivery import node as dispatcher
 from skywatch.live.learning import looker
 from skywatch.testbed.simulator.scenario import Attack, Jamming, Spoof
 from skywatch.testbed.simulator.simulation import START, Simulation
+from tests.live.delivery.hosts import InProcess
 from tests.live.scoring import world as worlds
 from tests.live.scoring.world import Cluster
 from tests.storage.log.fake import now, simulate
@@ -59,7 +61,8 @@ entries = functools.cache(worlds.entries.__wrapped__)
 def this_sky(monkeypatch):
     monkeypatch.setattr(worlds, "sky", sky)
     monkeypatch.setattr(worlds, "entries", entries)
-    monkeypatch.setitem(worlds.ROLES, Role.DISPATCHER, dispatcher)
+    role = SimpleNamespace(run=lambda node: dispatcher.serve(node, InProcess()))
+    monkeypatch.setitem(worlds.ROLES, Role.DISPATCHER, role)
 
 
 async def with_its_log_passed_over(world):
