@@ -17,3 +17,24 @@
 
 **The cluster takes about a tenth more.** Scorers and ingest are dearer on every seed. We have not divided that among [the status by place](status-by-place.md), the bounds on one address, and the search for stale stamps, which has since moved out of the engine.
 On the second seed the new learner took 0.5 cores more, which is what a second look costs there. We did not check that it took one. The watcher was not yet counted.
+
+## Detection
+
+24ade7bd and 5c3e2e8f scored the same fresh worlds.
+
+| | 24ade7bd | 5c3e2e8f |
+| --- | --- | --- |
+| `detection.py everyday jamming-drag --seeds 881000 881007` | | |
+| false incidents in 2,934 flight-hours | 0 | 0 |
+| false positions of well-covered aircraft that were `suspect` | 99.15%, 98.30% | 99.16%, 98.29% |
+| heard messages with no verdict, of 22.8 million | 12,968 | 10,479 |
+| errors of order | 38 | 22 |
+| median resolution, km | 0.45, 0.46 | 0.47, 0.47 |
+| `unkind thin-coasts --seed 882000 --worlds 32` | | |
+| spoofs alerted in 5 s and in 30 s, of 2,175 | 69.6%, 86.9% | 69.5%, 86.6% |
+| false incidents in 3,453 flight-hours, none confirmed | 1 | 3 |
+| `real_timing.py --seeds 883000 883032` | | |
+| jumps, drags and entries alerted in 30 s, of 142 that were well heard | 98.1%, 89.8%, 90.2% | the same |
+| false incidents | 0 | 0 |
+
+**Thin coasts had two more false incidents,** on seeds 882000 and 882006, and neither is traced. Three against one may be chance. It comes to 0.87 in 1,000 flight-hours, which is just under the ceiling.

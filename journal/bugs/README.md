@@ -58,6 +58,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [spoof-ends-at-arrival](spoof-ends-at-arrival.md): A spoof that waited in queues is said to have lasted until one of its messages arrived
 - [spoofer-called-jamming](spoofer-called-jamming.md): One aircraft's own fault turns a spoofer's event into `jamming`
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
+- [starved-clock-understates](starved-clock-understates.md): Clocks that learn from few aircraft can be further apart than they state
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
 - [thin-start-spoof-unalerted](thin-start-spoof-unalerted.md): Soon after a start in a very thin sky, an aircraft that enters far out is alerted late, or never
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
