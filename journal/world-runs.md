@@ -178,3 +178,9 @@ Since the third, only six machines store, and learning is split by region. Neith
 Where does the time go now, by phase, role and stage, and how far is each from the hardware's limit? Do six disks and their links carry every reception through a cut?
 One machine holds only 0.4 of the load, and has no distance. Skywatch last took up to 64 cores and the load takes about 40, so with a third cut off, the same 24 machines of eight cores are the fewest that do not starve it.
 Its answers are in [where the time goes](where-the-time-goes.md).
+
+## The question for a fifth visit
+
+Since the third table, statuses go by place, spells have a process of their own, and the engine holds messages for slow feeds. None of that has met the whole.
+What do they cost there, what does each role's time go on at full size, and how much of the table in [where the time goes](where-the-time-goes.md) does each new design of the repair win?
+One machine holds only 0.4 of the load and has no distance, so this needs the same 24 machines, and two small ones for the timed clients. We take the hosts as they come, and choose none.
