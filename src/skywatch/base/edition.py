@@ -8,7 +8,7 @@ machine can read it.
 from typing import Final
 
 SUPPORTED: Final = (1, 2, 3, 4)
-"""Those that this release can write, the newest last."""
+"""Those that this release can run in, the newest last. In the first it writes the second."""
 
 in_force = SUPPORTED[-1]
 """In a cluster's processes, this follows the layout."""

@@ -26,6 +26,15 @@ def write_as(layout: Layout) -> None:
     edition.in_force = layout.edition
 
 
+def require_company(machine: MachineStatus | None) -> None:
+    """Raises SkywatchError if that machine runs, and would misread what this one writes."""
+    if machine and machine.edition < 2:
+        raise SkywatchError(
+            f"release {RELEASE} cannot run beside one from before 0.5, which {machine.name} has: "
+            "stop every machine before you upgrade any"
+        )
+
+
 def finished(layout: Layout, machines: Sequence[MachineStatus]) -> Layout:
     """With the newest edition. Raises SkywatchError unless every machine is known to read it."""
     if silent := [machine.name for machine in machines if not machine.edition]:

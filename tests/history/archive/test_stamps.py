@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from skywatch.base import edition
 from skywatch.core.intake import stamps
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, RECEPTION, YOUNG
@@ -277,9 +276,7 @@ def test_stamps_that_the_last_release_stored_keep_their_meaning():
     assert ages_s.round().tolist() == [720, 67, 3] and hashes.tolist() == [whole, whole, 1]
 
 
-@pytest.mark.parametrize(("in_force", "age_s"), [(1, 3), (2, 3.25)])
-def test_a_first_stamp_has_an_exact_age_once_all_can_read_it(monkeypatch, in_force, age_s):
-    monkeypatch.setattr(edition, "in_force", in_force)
+def test_a_first_stamp_has_an_exact_age():
     rows = np.zeros(1, RECEPTION)
     rows["server_time"] = 103.25
-    assert np.ravel(stamps.split(stamped(rows, 100.0)["stamp"])).tolist() == [age_s, stamps.FIRST]
+    assert np.ravel(stamps.split(stamped(rows, 100.0)["stamp"])).tolist() == [3.25, stamps.FIRST]

@@ -16,6 +16,7 @@ from skywatch.base.errors import SkywatchError
 from skywatch.base.signals import run_until_signalled
 from skywatch.cluster.clock import uptime
 from skywatch.cluster.config import LOCK_FILE, Config, Role
+from skywatch.cluster.health import MachineStatus
 from skywatch.cluster.planning.ports import is_free
 from skywatch.cluster.registry import Proposal
 from skywatch.cluster.right_of_way import RightOfWay
@@ -35,6 +36,7 @@ from skywatch.cluster.supervision.peers import Supervisors
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.survey import Survey, alarms_of
 from skywatch.cluster.supervision.timekeeper import Timekeeper
+from skywatch.cluster.upgrading import require_company
 from skywatch.storage.log.server.program import find_server, version_of
 
 HANDOVER_S: Final = 15.0
@@ -112,6 +114,8 @@ async def _supervise(supervisor: Supervisor, proposal: Proposal, risk: str | Non
                 compiling = tasks.create_task(compile_roles(supervisor.config.folder))
                 await ask_for_layout(survey)
                 config = supervisor.config
+                for machine in config.other_machines if config.layout.edition < 2 else ():
+                    require_company(await peers.ask_machine(machine, "/machine", MachineStatus))
                 supervisor.start_role(Role.STORAGE)
                 tasks.create_task(_watch(survey))
                 if config.machine:  # those of `up` share a disk, so none could stand in

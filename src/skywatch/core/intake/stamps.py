@@ -10,14 +10,13 @@ positions, so a short stamp can still be compared with a whole one.
 
 A quiet feed has few positions to go by. So the five bits above record how old its connection is,
 which shows whether two connections were open at once. A connection's first stamp has no hash, and
-from edition 2 gives that age to the millisecond in its place, under a 1 bit where no stamp has one.
+gives that age to the millisecond in its place, under a 1 bit where no stamp has one.
 """
 
 from typing import Final
 
 import numpy as np
 
-from skywatch.base import edition
 from skywatch.base.jit import Array, Record, inner, jit, kernel
 from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import CLOCKED
@@ -33,23 +32,19 @@ _AGES_S: Final = np.append(np.arange(12.0), np.geomspace(12.0, 720.0, 20))
 _EXACT: Final = WHOLE >> 1
 
 
+@kernel
 def stamp(receptions: Array, feeds: Array, frozen: float) -> None:
     """Each `receiver` is a row of `feeds`, whose `stamp` is for that feed's next position.
 
     A thawing node counts ages from when it was `frozen`, the last time that it knew its feeders
     to be there. Otherwise that is minus infinity.
     """
-    _stamp(receptions, feeds, frozen, edition.in_force >= 2)
-
-
-@kernel
-def _stamp(receptions: Array, feeds: Array, frozen: float, is_exact: bool) -> None:
     for reception in receptions:
         feed = feeds[reception.receiver]
         reception.stamp = 0
         if not reception.flags & CLOCKED:
             age_s = reception.server_time - max(feed.opened, frozen)
-            if is_exact and feed.stamp == FIRST:
+            if feed.stamp == FIRST:
                 reception.stamp = _EXACT + int(min(max(1000 * age_s, 0), _EXACT - 1))
             else:
                 age = np.searchsorted(_AGES_S[1:], age_s, side="right")

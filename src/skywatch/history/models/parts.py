@@ -13,7 +13,6 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from skywatch.base import edition
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import CALIBRATION, CELLS
 from skywatch.core.model.cells import FIRST_LASTING, NO_EXPERIENCE, NO_SHADES, Cells, blank_cells
@@ -93,10 +92,7 @@ def calibration_arrays(model: Model) -> dict[str, Array]:
 
 
 def cell_arrays(sites: Sites, cells: Cells) -> dict[str, Array]:
-    arrays = {"ids": np.array(sites.ids, str), "places": sites.places, **cells._asdict()}
-    if edition.in_force < 2:  # whose readers would take the cells for blank
-        del arrays["stretch"]
-    return arrays
+    return {"ids": np.array(sites.ids, str), "places": sites.places, **cells._asdict()}
 
 
 def read_cells(version: Version) -> tuple[Sites, Cells]:

@@ -24,7 +24,6 @@ from skywatch.core.engine.samples import Training, joined, no_training
 from skywatch.core.learning.regions.division import Division, division_of
 from skywatch.core.model.sites import Sites
 from skywatch.formats.samples import PackedTraining, bytes_in
-from skywatch.migrations import training as earlier_training
 from skywatch.storage.log import Bus, Inbox
 from skywatch.storage.log.bus import BULK, MESSAGE_BYTES
 
@@ -59,15 +58,6 @@ class _PackedNote(msgspec.Struct, frozen=True, array_like=True):
     sites: int
     training: PackedTraining
     spans: bytes
-
-
-class _EarlierNote(msgspec.Struct, frozen=True, array_like=True):
-    now: float
-    shard: Shard
-    sites: int
-    training: earlier_training.EarlierTraining
-    spans: bytes
-    is_duplicate: bool = False  # of a `_Note`. Only this release says so, or reads it.
 
 
 class _Held(NamedTuple):
@@ -117,9 +107,9 @@ class Sender:
         for index, region in enumerate(division.regions):
             for teacher, part in _parts(region.share_of(training), lag_s):
                 note = _Note(now, self._shard, len(sites.ids), part, listening)
-                for data in _packed(note, is_far=self._bus.round_trip_s > 0):
-                    if len(data) <= MESSAGE_BYTES:
-                        await self._bus.publish(subject_of(teacher, division.drawing, index), data)
+                data = _packed(note, is_far=self._bus.round_trip_s > 0)
+                if len(data) <= MESSAGE_BYTES:
+                    await self._bus.publish(subject_of(teacher, division.drawing, index), data)
             training = training._replace(sightings=training.sightings[:0])  # any one passes them on
 
 
@@ -142,29 +132,18 @@ def _parts(training: Training, lag_s: float) -> Iterator[tuple[str, Training]]:
         yield FOR_LEARNER, no_training()._replace(tallies=training.tallies)
 
 
-def _packed(note: _Note, *, is_far: bool) -> Iterator[bytes]:
-    """Until an upgrade is finished, the teacher may have either release."""
-    if is_far and edition.in_force >= 3:
-        packed = PackedTraining.of(note.training)
-        yield pack(_FORMAT, _PackedNote(note.now, note.shard, note.sites, packed, note.spans))
-        return
-    yield pack(_PLAIN_FORMAT, note)
-    if edition.in_force < 2:
-        earlier = earlier_training.as_earlier(note.training)
-        fields = note.now, note.shard, note.sites, earlier, note.spans, True
-        yield pack(earlier_training.FORMAT, fields)
+def _packed(note: _Note, *, is_far: bool) -> bytes:
+    if not is_far or edition.in_force < 3:
+        return pack(_PLAIN_FORMAT, note)
+    packed = PackedTraining.of(note.training)
+    return pack(_FORMAT, _PackedNote(note.now, note.shard, note.sites, packed, note.spans))
 
 
-def _unpacked(data: bytes) -> _Note | None:
+def _unpacked(data: bytes) -> _Note:
     if data.startswith(_PLAIN_FORMAT.encode()):
         return unpack(_PLAIN_FORMAT, data, _Note)
-    if not data.startswith(earlier_training.FORMAT.encode()):
-        new = unpack(_FORMAT, data, _PackedNote)
-        return _Note(new.now, new.shard, new.sites, new.training.unpacked(), new.spans)
-    if (old := unpack(earlier_training.FORMAT, data, _EarlierNote)).is_duplicate:
-        return None
-    training = earlier_training.from_earlier(old.training)
-    return _Note(old.now, old.shard, old.sites, training, old.spans)
+    note = unpack(_FORMAT, data, _PackedNote)
+    return _Note(note.now, note.shard, note.sites, note.training.unpacked(), note.spans)
 
 
 class Receiver:
@@ -190,8 +169,8 @@ class Receiver:
         first, self._first = self._first, []
         for data in first + [message.data for message in self._inbox.drain()]:
             with suppress(FormatError):  # from another release
-                if note := _unpacked(data):
-                    self._hold(note, max(len(data), bytes_in(note.training)))
+                note = _unpacked(data)
+                self._hold(note, max(len(data), bytes_in(note.training)))
         due, before = [*self._due()], self.now
         self.now = max([before, *(note.now for note in due if not _is_empty(note.training))])
         oldest = max(before - STALE_S, self.now - BEHIND_S)

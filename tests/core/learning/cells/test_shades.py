@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from benchmarks.fingerprint_odds import shaded
-from skywatch.base import edition
 from skywatch.core.model.cells import SECTORS, remap
 from skywatch.core.model.model import Model
 from skywatch.history.models.parts import cell_arrays, read_cells
@@ -47,20 +46,12 @@ def test_a_saved_shade_is_carried_on(saved, tmp_path):
     assert moved.tolist() == [model.cells.stretch[5].tolist(), [1] * SECTORS]
 
 
-def test_it_is_published_only_once_every_machine_can_read_it(saved, monkeypatch):
+def test_it_is_published_and_withdrawn(saved):
     model, written, read = saved[1], NO_VERSION, NO_VERSION
     none = model.cells._replace(stretch=model.cells.stretch[:0])
-    for in_force, cells, rows in (
-        (1, model.cells, 0),
-        (2, none, 0),
-        (2, model.cells, 20),
-        (2, none, 0),
-        (2, none, 0),
-    ):
-        monkeypatch.setattr(edition, "in_force", in_force)
+    for cells, rows in ((none, 0), (model.cells, 20), (none, 0), (none, 0)):
         written, entry = next_version(written, cell_arrays(model.sites, cells), 10, 0.0)
         read = decode_version(read, written.number, entry)
-        assert ("stretch" in read.arrays) == (in_force == 2)
         assert len(read_cells(read)[1].stretch) == rows
 
 
