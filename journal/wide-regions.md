@@ -25,7 +25,7 @@ and now add 448 MiB (one run each). About half of that is the bytes, at 19 a ver
 
 An edge that spans more than 180° as written is read
 as written where the short way round would leave only a sliver, as with a box from -179° to 179°, or
-would be over 90° long and not within the Pacific (100° E to 65° W). Unless it spans nearly the whole map, such a ring must [also wind as the RFC asks](bugs/pacific-region-inverted.md). It is read the short way if the
+[a strip taller than any airspace](bugs/pacific-region-inverted.md). It is read the short way if the
 ring would otherwise cross itself, or if that makes it at most 30° long, or at most 90° in a ring that
 then winds anticlockwise. What is left could mean either, as a box from -120° to 120° does, and is
 refused: give each long edge a vertex in its middle.

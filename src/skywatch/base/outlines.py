@@ -6,14 +6,11 @@ from typing import Any
 import numpy as np
 import shapely
 
-from skywatch.base.sphere import EARTH_KM
+from skywatch.base.sphere import travelled
 
 
 def circle(lat: float, lon: float, radius_km: float) -> dict[str, Any]:
-    angles = np.linspace(0, 2 * np.pi, 48, endpoint=False)
-    degrees = np.degrees(max(radius_km, 1.0) / EARTH_KM)
-    lats = np.clip(lat + degrees * np.sin(angles), -89.9, 89.9)
-    lons = lon + np.clip(degrees * np.cos(angles) / np.cos(np.radians(lats)), -180, 180)
+    lats, lons = travelled(lat, lon, np.linspace(360, 0, 48, endpoint=False), max(radius_km, 1.0))
     return area(np.column_stack([lons, lats]).round(4).tolist())
 
 
@@ -25,7 +22,7 @@ def area(ring: Sequence[Sequence[float]]) -> dict[str, Any]:
     closed = np.array([*ring, ring[0]])
     closed[:, 0] = np.unwrap(closed[:, 0], period=360)
     if abs(closed[-1, 0] - closed[0, 0]) > 180:  # it goes round a pole
-        pole = np.copysign(90, closed[0, 1])
+        pole = np.copysign(90, closed[:, 1].mean())
         closed = np.vstack([closed, [closed[-1, 0], pole], [closed[0, 0], pole]])
     copies = [shapely.Polygon(closed + np.array([by, 0])).buffer(0) for by in (-360, 0, 360)]
     within = shapely.union_all(copies).intersection(shapely.box(-180, -90, 180, 90))

@@ -89,15 +89,22 @@ def test_a_wide_box_is_the_same_whichever_way_it_winds(read, bounds, inside, out
 
 
 @pytest.mark.parametrize(
-    ("west", "south", "east", "north"),
-    [(-170, -60, 170, 75), (-130, -9, 60, 70), (-131, -60, 75, 0), (-169, 41, 27, 82)],
+    "bounds", [(-130, -9, 60, 70), (-131, -60, 75, 0), (-169, 41, 27, 82), (-170, -50, 170, 50)]
 )
-def test_a_wide_box_is_read_as_written_only_if_it_winds_so_too(read, west, south, east, north):
-    regions = read(feature("wide", [ring(west, south, east, north)]))
-    lons = west + 1, 0, east - 1, east + 1, 180, west - 1
-    assert [bool(sent_to(regions, lon, north - 1)) for lon in lons] == [True] * 3 + [False] * 3
-    for doubtful in ring(east, south, west, north), ring(west, south, east, north)[::-1]:
-        with pytest.raises(InputError, match=f"longitudes {west} and {east} could go either way"):
+def test_a_wide_box_with_the_bytes_of_a_pacific_one_is_refused(read, bounds):
+    west, south, east, north = bounds
+    for box in ring(*bounds), ring(east, south, west, north):
+        for doubtful in box, box[::-1]:
+            with pytest.raises(InputError, match=f"longitudes {west} and {east} could go either"):
+                read(feature("wide", [doubtful]))
+
+
+def test_a_box_round_nearly_all_the_world_is_read_as_written_only_if_it_winds_so_too(read):
+    regions = read(feature("wide", [ring(-170, -60, 170, 75)]))
+    lons = -169, 0, 169, 171, 180, -171
+    assert [bool(sent_to(regions, lon, 74)) for lon in lons] == [True] * 3 + [False] * 3
+    for doubtful in ring(170, -60, -170, 75), ring(-170, -60, 170, 75)[::-1]:
+        with pytest.raises(InputError, match="longitudes -170 and 170 could go either way"):
             read(feature("pacific", [doubtful]))
 
 
@@ -212,7 +219,6 @@ def test_many_regions_agree_with_testing_each_in_turn():
         assert recipients.of(str(index)).tolist() == np.flatnonzero(inside).tolist()
 
 
-@pytest.mark.xfail(reason="pacific-region-inverted", strict=True, raises=AssertionError)
 def test_a_pacific_box_that_is_typed_clockwise_is_not_taken_for_the_rest_of_the_world(read):
     with contextlib.suppress(InputError):
         assert sent_to(read(feature("pacific", [ring(75, -60, -131, 0)[::-1]])), 175, -37)

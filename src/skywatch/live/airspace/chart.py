@@ -2,22 +2,27 @@
 
 import functools
 import math
+import re
 from collections.abc import Sequence
 from typing import Any, Final, NamedTuple
 
 import numpy as np
+import scipy
 import shapely
 
 from skywatch.base import outlines
 from skywatch.base.jit import Array
+from skywatch.base.sphere import EARTH_KM, KM_PER_NM
 from skywatch.cluster.registry import Airspace, Registry
 from skywatch.formats.alerts import AreaEvent
 from skywatch.formats.coverage import Gap
 from skywatch.formats.spells import Spell
 from skywatch.live.airspace.files import KINDS
-from skywatch.live.airspace.landmarks import aerodromes_within, place_in_words
+from skywatch.live.airspace.landmarks import aerodromes_within, place_in_words, state_of
 
-_ON_ROUTE_DEGREES: Final = 1 / 6  # 10 NM to the north or south, and less to the east or west
+_ON_ROUTE_KM: Final = 10 * KM_PER_NM
+_STEP_DEGREES: Final = 0.03  # along a route
+_FIR_CODE: Final = re.compile(r"[A-Z]{4}(?=$|[^A-Z]|[FU]IR)")
 
 
 class _Circle(NamedTuple):
@@ -80,6 +85,19 @@ class Chart:
             inside[self._parts[own[0]].id] = np.sort(order[strip][is_inside])
         return {name: rows for name, rows in inside.items() if len(rows)}
 
+    def codes_of_one_state(self, operator: str, firs: list[str]) -> list[str]:
+        """Of the FIRs with these ids: the first's, and those of its state. OSLO is no code."""
+        states: dict[str, str | None] = {}
+        for name in firs:
+            if code := _FIR_CODE.match(name.upper()):
+                own = (it for it in self._parts if (it.kind, it.id) == ("fir", name))
+                shapes = [it.shape for it in own if it.operator in (None, operator)]
+                whole = shapely.union_all(shapely.from_wkb(np.array(shapes, object)))
+                states[code[0]] = states.get(code[0]) or state_of(code[0], whole)
+            if not any(states.values()):
+                return []
+        return [code for code, state in states.items() if state == next(iter(states.values()))]
+
     def features(self, operator: str, region: Array) -> list[dict[str, Any]]:
         """Returns, as GeoJSON features, all that touches these polygons."""
         rows = np.unique(self._tree.query(region, "intersects")[1]).tolist()
@@ -125,13 +143,24 @@ class Chart:
         inside = np.zeros(len(lat), bool)
         for row in rows:
             part, shape = self._parts[row], shapely.from_wkb(self._parts[row].shape)
-            shape = shape.buffer(_ON_ROUTE_DEGREES) if part.kind == "route" else shape
-            west, south, east, north = shape.bounds
-            near = np.flatnonzero((lat >= south) & (lat <= north) & (lon >= west) & (lon <= east))
+            _, south, _, north = shape.bounds
+            near = np.flatnonzero((lat >= south - 1) & (lat <= north + 1))
             level = np.maximum(altitude_ft[near], 0) / 100
             near = near[~((level < part.lower_fl) | (level >= (part.upper_fl or math.inf)))]
-            inside[near] |= shapely.intersects_xy(shape, lon[near], lat[near])
+            holds = _is_on_route if part.kind == "route" else shapely.intersects_xy
+            inside[near] |= holds(shape, lon[near], lat[near])
         return inside
+
+
+def _is_on_route(route: shapely.Geometry, lon: Array, lat: Array) -> Array:
+    def in_space(lon: Array, lat: Array) -> Array:
+        lon, lat = np.radians([lon, lat])
+        return np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
+
+    along = in_space(*shapely.get_coordinates(shapely.segmentize(route, _STEP_DEGREES)).T)
+    reach = _ON_ROUTE_KM / EARTH_KM
+    apart, _ = scipy.spatial.KDTree(along).query(in_space(lon, lat), distance_upper_bound=reach)
+    return np.asarray(np.isfinite(apart))
 
 
 def _struck(aircraft: Array, altitude_ft: Array) -> dict[str, Any]:

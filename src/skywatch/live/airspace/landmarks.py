@@ -1,12 +1,15 @@
 """Aerodromes and towns. The first call of each reads its data, so make it in a thread."""
 
 import functools
+import re
+import statistics
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 import airportsdata
 import msgspec
 import numpy as np
+import shapely
 
 from skywatch.base.jit import Array
 from skywatch.base.sphere import KM_PER_NM, apart_km, course
@@ -15,6 +18,9 @@ MOST_AERODROMES: Final = 20
 
 _TOWNS: Final = Path(__file__).parents[1] / "console/vendor/geonames/towns.json"
 _POINTS: Final = "north north-east east south-east south south-west west north-west".split()  # noqa: SIM905
+_TOLD: Final = "icao", "iata", "name", "lat", "lon"
+_ONE_LETTER_STATES: Final = {"C": "CA", "K": "US", "Y": "AU"}
+_OFFSHORE_DEGREES: Final = 5.0  # an oceanic FIR may hold no aerodrome
 _IN_TOWN_KM: Final = 10.0
 _FARTHEST_TOWN_KM: Final = 500.0
 _AS_NEAR: Final = 1.5  # a larger town is better known, if it is no more than this times as far
@@ -31,8 +37,24 @@ def aerodromes_within(lat: float, lon: float, radius_km: float) -> list[dict[str
     aerodromes = _aerodromes()
     distances_km = apart_km(lat, lon, aerodromes.lat, aerodromes.lon)
     inside = np.flatnonzero(distances_km <= radius_km)
-    nearest = inside[distances_km[inside].argsort()][:MOST_AERODROMES]
-    return [aerodromes.rows[row] for row in nearest]
+    nearest = (aerodromes.rows[row] for row in inside[distances_km[inside].argsort()])
+    return [{name: it[name] for name in _TOLD} for it in nearest if it["iata"]][:MOST_AERODROMES]
+
+
+def state_of(code: str, shape: shapely.Geometry) -> str | None:
+    """Of the FIR with that code and shape. None if no aerodrome there has a code like it.
+
+    Letters alone do not tell: UM is Belarus and Kaliningrad, and India has four pairs.
+    """
+    like = code[: 1 if code[0] in _ONE_LETTER_STATES else 2]
+    alike = [each for each in _aerodromes().rows if each["icao"].startswith(like)]
+    places = shapely.points(np.reshape([(each["lon"], each["lat"]) for each in alike], (-1, 2)))
+    shapely.prepare(shape)
+    for degrees in 0, _OFFSHORE_DEGREES:
+        near = np.flatnonzero(shapely.dwithin(shape, places, degrees))
+        if states := [alike[row]["country"] for row in near]:
+            return _ONE_LETTER_STATES.get(like, str(statistics.mode(states)))
+    return None
 
 
 def aerodrome_named(code: str) -> dict[str, Any] | None:
@@ -55,15 +77,17 @@ def place_in_words(lat: float, lon: float) -> str | None:
 
 @functools.cache
 def _aerodromes() -> _Places:
-    fields = "icao", "iata", "name", "lat", "lon"
-    every = map(dict[str, Any], airportsdata.load("IATA").values())
-    rows = [{name: each[name] for name in fields} for each in every]
+    """The table makes a code up for one that has none, and those are not four letters."""
+    every = map(dict[str, Any], airportsdata.load("ICAO").values())
+    coded = (each for each in every if re.fullmatch("[A-Z]{4}", each["icao"]))
+    rows = [{name: each[name] for name in (*_TOLD, "country")} for each in coded]
     return _Places(rows, *np.array([(each["lat"], each["lon"]) for each in rows]).T)
 
 
 @functools.cache
 def _by_code() -> dict[str, dict[str, Any]]:
-    return {each[code]: each for code in ("iata", "icao") for each in _aerodromes().rows}
+    rows = [*map(dict[str, Any], airportsdata.load("IATA").values()), *_aerodromes().rows]
+    return {each[code]: each for each in rows for code in ("iata", "icao") if each[code]}
 
 
 @functools.cache

@@ -11,8 +11,10 @@ from shapely.affinity import translate
 from shapely.geometry.base import BaseGeometry
 
 from skywatch.base.errors import InputError
+from skywatch.base.sphere import apart_km, course, travelled
 
-_CONTINENT_DEGREES, _COUNTRY_DEGREES = 90.0, 30.0
+_WORLD_DEGREES, _CONTINENT_DEGREES, _COUNTRY_DEGREES = 120.0, 90.0, 30.0
+_STEP_KM = 150.0  # at the equator; a straight step is then within 0.5 km of the great circle
 _PACIFIC_WEST, _PACIFIC_EAST = 100.0, -65.0
 _WORLD = shapely.box(-180, -90, 180, 90)
 
@@ -25,6 +27,8 @@ def read_features(path: Path, read: Callable[[dict[str, Any], Any], _T]) -> list
         document = json.loads(path.read_bytes())
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: not JSON: {error}") from error
+    if type_of(document) == "Feature":
+        document = {"features": [document]}
     if not isinstance(document, dict) or not isinstance(document.get("features"), list):
         raise InputError(f"{path}: expected a GeoJSON FeatureCollection")
     found = []
@@ -58,15 +62,12 @@ def type_of(geometry: Any) -> Any:
 
 
 def line_of(geometry: Any) -> BaseGeometry:
-    """Each leg goes the short way round."""
+    """Each leg is a great circle, as an airway's is."""
     if (kind := type_of(geometry)) not in ("LineString", "MultiLineString"):
         raise InputError(f"the geometry must be a LineString or a MultiLineString, not {kind}")
     try:
         lines = [geometry["coordinates"]] if kind == "LineString" else geometry["coordinates"]
-        whole = [
-            shapely.LineString(np.c_[np.unwrap(lon, period=360), lat])
-            for lon, lat in map(_positions, lines)
-        ]
+        whole = [_flown(*_positions(line)) for line in lines]
     except (KeyError, TypeError, ValueError, IndexError, shapely.errors.GEOSException) as error:
         raise InputError(f"a {kind} needs 2 or more [lon, lat] positions") from error
     cut = [translate(line, shift) & _WORLD for line in whole for shift in (-360, 0, 360)]
@@ -74,6 +75,16 @@ def line_of(geometry: Any) -> BaseGeometry:
     if not parts:
         raise InputError("the line has no length")
     return shapely.line_merge(shapely.MultiLineString(parts))
+
+
+def _flown(lon: np.ndarray, lat: np.ndarray) -> shapely.LineString:
+    legs, places = np.c_[lat[:-1], lon[:-1], lat[1:], lon[1:]], [(lat[0], lon[0])]
+    for leg, length_km in zip(legs, apart_km(*legs.T), strict=True):
+        step_km = max(_STEP_KM * np.cos(np.radians(np.abs(leg[::2]).max())), _STEP_KM / 20)
+        between_km = np.arange(step_km, length_km, step_km)
+        places += [*zip(*travelled(leg[0], leg[1], course(*leg), between_km), strict=True), leg[2:]]
+    lat, lon = np.transpose(places)
+    return shapely.LineString(np.c_[np.unwrap(lon, period=360), lat])
 
 
 def area_of(geometry: Any) -> BaseGeometry:
@@ -114,7 +125,7 @@ def _crosses_antimeridian(lon: np.ndarray, lat: np.ndarray) -> bool:
 
     RFC 7946 reads them the long way. Winding alone cannot settle it, since files wind both ways. So
     the short way is taken where the long way makes no region. The long way is taken where the
-    short one would make an odd region and the ring also winds as the RFC asks. The rest is refused.
+    short one makes a strip taller than any airspace, or the ring runs past 180. Else it is refused.
     """
     steps = np.abs(np.diff(lon))
     if steps.max() <= 180:
@@ -128,7 +139,8 @@ def _crosses_antimeridian(lon: np.ndarray, lat: np.ndarray) -> bool:
     pacific = (np.abs(lon) <= 180) & ((lon >= _PACIFIC_WEST) | (lon <= _PACIFIC_EAST))
     is_odd = height > max(_CONTINENT_DEGREES, 3 * width)
     is_odd |= longest > _CONTINENT_DEGREES and not pacific.all()
-    if is_odd and (as_written.is_ccw or np.abs(lon).max() > 180):  # running past is not jumping
+    is_world = as_written.is_ccw and height >= max(_WORLD_DEGREES, 3 * width)
+    if is_odd and (is_world or np.abs(lon).max() > 180):  # running past is not jumping
         return False
     if not is_odd and longest <= (_COUNTRY_DEGREES if as_written.is_ccw else _CONTINENT_DEGREES):
         return True

@@ -13,14 +13,15 @@ ESTIMATED_S: Final = 3 * 3600
 """For how much longer an event is said to last, if it has not been heard to end."""
 _MOST_NAMED = 12
 _MOST_FIRS = 7  # that item A may hold
-_FIR_CODE = re.compile(r"[A-Z]{4}(?=$|[^A-Z]|[FU]IR)")
+_BLANK = "XXXX"
+_LATIN = re.compile(r"LATIN CAPITAL \w+ (?:(TH)ORN|([A-Z]{1,2})\b)")
 _LEAST_NM = 5
 
 
-def draft_notam(report: dict[str, Any], home: str) -> str:
+def draft_notam(report: dict[str, Any], firs: list[str]) -> str:
     """It warns all levels, since those that were affected show only where aircraft flew.
 
-    Each state issues its own, so it is for the FIR with the id `home` and that state's others.
+    Each state issues its own, so `firs` are the codes of one state's.
     """
     event, area = report["event"], report["area"]
     centre = _angle(area["lat"], 2, "NS") + _angle(area["lon"], 3, "EW")
@@ -45,24 +46,18 @@ def draft_notam(report: dict[str, Any], home: str) -> str:
         f"{' AND '.join(f'{each} ADS-B PSN' for each in effects)} OBS{levels}. "
         f"{_affected(report)}GNSS MAY BE UNRELIABLE AT ALL LEVELS. REPORT ANY GNSS ANOMALY TO ATC."
     )
-    firs = _fir_codes(report["airspace"], home)
+    blanks = {"THE FIR": not firs, "EACH NAME IN LATIN LETTERS": _BLANK in text}
+    to_fill = " AND ".join(what for what, is_blank in blanks.items() if is_blank)
+    firs = firs[:_MOST_FIRS] or [_BLANK]
     qualifier = firs[0] if len(firs) == 1 else f"{firs[0][:2]}XX"
     return "\n".join(
         [
-            "DRAFT, NOT ISSUED." + " REPLACE XXXX WITH THE FIR." * (qualifier == "XXXX"),
+            "DRAFT, NOT ISSUED." + (to_fill and f" REPLACE {_BLANK} WITH {to_fill}."),
             f"Q) {qualifier}/QGWXX/IV/NBO/E/000/999/{centre}{radius_nm:03d}",
             f"A) {' '.join(firs)} B) {_time(report['since'])} C) {end}",
             *textwrap.wrap(text, 69, break_on_hyphens=False),
         ]
     )
-
-
-def _fir_codes(airspace: list[dict[str, Any]], home: str) -> list[str]:
-    if not (first := _FIR_CODE.match(home.upper())):
-        return ["XXXX"]
-    matches = (_FIR_CODE.match(each["id"].upper()) for each in airspace if each["kind"] == "fir")
-    same_state = (match[0] for match in matches if match and match[0][:2] == first[0][:2])
-    return [*dict.fromkeys([first[0], *same_state])][:_MOST_FIRS]
 
 
 def _affected(report: dict[str, Any]) -> str:
@@ -80,11 +75,22 @@ def _affected(report: dict[str, Any]) -> str:
 
 
 def _with_levels(airspace: dict[str, Any]) -> str:
-    """A bracket in a name could begin another item, so only plain characters are kept."""
-    name = re.sub(r"[^A-Z0-9 /-]", "", unicodedata.normalize("NFKD", airspace["id"]).upper())
+    name = _plain(airspace["id"])
     if airspace["lowest_fl"] is None:
         return name
     return f"{name} OBS FL{airspace['lowest_fl']:03d}-FL{airspace['highest_fl']:03d}"
+
+
+def _plain(name: str) -> str:
+    """A NOTAM has only A to Z, and a bracket in a name could begin another item."""
+
+    def latin(letter: str) -> str:
+        match = _LATIN.match(unicodedata.name(letter, ""))
+        return match[1] or match[2] if match else letter * (not unicodedata.combining(letter))
+
+    letters = "".join(map(latin, unicodedata.normalize("NFKD", name).upper().replace("Ð", "D")))
+    plain = " ".join(re.findall(r"(?:[^\W_]|[/-])+", letters))
+    return plain if plain and plain.isascii() else _BLANK
 
 
 def _angle(degrees: float, digits: int, sides: str) -> str:

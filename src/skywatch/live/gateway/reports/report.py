@@ -43,8 +43,8 @@ def make_report(
     }
     report |= chart.event_names(operator, event, spells)
     sent = chart.event_names(operator, event, [s for s in spells if operator in s.operators])
-    home = next((each["id"] for each in sent["airspace"] if each["kind"] == "fir"), "")
-    return report | {"notam": draft_notam(report, home)}
+    firs = [each["id"] for each in sent["airspace"] if each["kind"] == "fir"]
+    return report | {"notam": draft_notam(report, chart.codes_of_one_state(operator, firs))}
 
 
 def _source(event: AreaEvent, account: Account) -> dict[str, float] | None:
