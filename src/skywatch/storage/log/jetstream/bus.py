@@ -123,7 +123,7 @@ class NatsBus(Bus):
         on_detour: Callable[[], None] = lambda: None,
     ) -> bytes:
         async with asyncio.timeout(timeout_s):
-            if (link := self._links.all.get(self._links.access.home_of(at))) and link.responsive:
+            if (link := self._links.way_to(at)) and link.responsive:
                 replies = await link.ask(subject, data, 2 * timeout_s)
                 if replies and not replies[0].status:
                     return replies[0].data

@@ -81,6 +81,14 @@ class Links:
             links = interleaved(links, lambda link: link.server.place) if apart else links
         return sorted(links, key=drawbacks)
 
+    def way_to(self, machine: str) -> Link | None:
+        """The server that a machine listens on. One that has none of its own leaves a slow one."""
+        home = self.access.home_of(machine)
+        if home == machine or home not in self.slow:
+            return self.all.get(home)
+        places, well = self.access.places, [m for m in self.all if m not in self.slow]
+        return next((self.all[m] for m in well if places.get(m) == places[home]), None)
+
     def learn(self, access: Access) -> None:
         """Reach these servers from now on. A machine that has been dropped keeps its own too."""
         self.access, self.domains = access, access.domains
