@@ -50,7 +50,7 @@ async def _while_any_is_away(client: Client, links: Links, machine: str) -> None
         for lane, state in lanes.items():
             gone = {m for m in away if away[m] and is_due(lane, lanes, left_at[m], busy)}
             group = await group_of(links, lane) if gone and state.leader == state.id else None
-            if group and group.current and not gone.isdisjoint(group.behind):
+            if group and group.quorum.slack >= 0 and not gone.isdisjoint(group.behind):
                 await ask_for_votes(client, groups[lane], state.term + LEAP)
         await asyncio.sleep(_LOOK_S)
 
