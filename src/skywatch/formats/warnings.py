@@ -23,6 +23,7 @@ class AircraftWarning(msgspec.Struct, frozen=True, kw_only=True):
     expected: float  # when, if it is
     expected_lat: float
     expected_lon: float
+    callsign: str | None = None
 
 
 class WarningNotice(msgspec.Struct, frozen=True):

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from numpy.lib.recfunctions import require_fields
 
-from skywatch.core.engine.outcome import FIXED, NO_FIX, VERDICT, Outcome
+from skywatch.core.engine.outcome import FIXED, LOST, NO_FIX, VERDICT, Outcome
 
 _Layouts: TypeAlias = dict[str, np.dtype[np.void]]
 
@@ -16,7 +16,7 @@ def _up_to(last: str, layout: np.dtype[np.void]) -> np.dtype[np.void]:
     return np.dtype([(name, layout[name]) for name in names[: names.index(last) + 1]], align=True)
 
 
-_TODAY: Final[_Layouts] = {"verdicts": VERDICT, "no_fix": NO_FIX, "fixed": FIXED}
+_TODAY: Final[_Layouts] = {"verdicts": VERDICT, "lost": LOST, "no_fix": NO_FIX, "fixed": FIXED}
 _EDITION_2: Final[_Layouts] = {"no_fix": _up_to("regained", NO_FIX), "fixed": _up_to("lon", FIXED)}
 
 

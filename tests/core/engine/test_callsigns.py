@@ -1,6 +1,8 @@
 import pytest
 
 from skywatch.cluster.registry import Fleet
+from skywatch.core.engine.callsigns import callsign_of
+from skywatch.core.engine.engine import Engine
 from skywatch.live.delivery.fleets import Fleets
 from tests.core.engine.stage import Stage
 
@@ -12,3 +14,23 @@ def test_a_callsign_is_in_the_fleet_that_it_is_shown_to_be_in(sent):
     last = [each.verdicts for each in stage.outcomes if len(each.verdicts)][-1]
     owners, _ = Fleets({7: Fleet(callsigns=("FIN",))}).members(last["head"], last["callsign"])
     assert set(owners) == {7}
+
+
+def test_a_revision_and_a_lost_keep_the_callsign_that_their_verdict_had():
+    """So a fleet of callsigns is sent them, and no other is."""
+    stage = Stage().fly(0, 10).identify(3, "FIN1", range(4)).fly(10, 11, by=[0])
+    stage.fly(10, 11, by=range(1, 8), late_s=1.9).identify(11.8, "DLH2", range(8))
+    verdicts = stage.run()
+    assert {each["callsign"] for each in verdicts if each["revision"]} == {"FIN1"}
+    (lost,) = (row for each in stage.outcomes for row in each.lost)
+    assert callsign_of(lost["callsign"]) == "FIN1"
+
+
+def test_a_backlog_names_an_aircraft_that_has_no_name_and_renames_none():
+    stage = Stage().fly(0, 10).identify(3, "FIN1", [0]).identify(6, "DLH2", range(1, 8))
+    engine, names = Engine(), set()
+    for now, batch in stage.batches():
+        batch.squitters["server_time"] -= 100
+        verdicts = engine.tick(batch, stage.model, now, now)[0].verdicts
+        names.update(map(callsign_of, verdicts["callsign"]))
+    assert names == {None, "FIN1"}

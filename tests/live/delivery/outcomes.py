@@ -16,6 +16,7 @@ from skywatch.core.engine.outcome import (
     incident_id,
     verdict_id,
 )
+from skywatch.live.delivery.fleets import callsign_codes
 
 BEGAN = 1_800_000_000
 WEST, EAST, NOWHERE = (50.0, 5.0), (50.0, 15.0), (0.0, 100.0)
@@ -47,8 +48,8 @@ def late(aircraft, at, *, after_seq=1, **fields):
     return row
 
 
-def lost(aircraft, at):
-    return np.array([(aircraft, *at, np.nan, np.nan)], LOST)
+def lost(aircraft, at, callsign=None):
+    return np.array([(aircraft, *at, np.nan, np.nan, *callsign_codes([callsign]))], LOST)
 
 
 def scattered(count, centre, first, dtype):

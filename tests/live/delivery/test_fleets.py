@@ -28,7 +28,6 @@ from tests.live.delivery.outcomes import (
     verdict,
     without_fix,
 )
-from tests.live.delivery.test_routing import Writer
 
 
 @pytest.fixture
@@ -61,7 +60,7 @@ def test_callsigns_are_coded_as_the_engine_reads_them():
 def test_a_fleet_is_sent_every_kind_of_row_of_its_own_aircraft_and_no_other(fleets):
     changes = [change(5, "opened", EAST), replace(change(6, "opened", EAST), callsign="FIN1")]
     decided = replace(
-        outcome(ROWS, changes, gone=[lost(2, WEST), lost(11, NOWHERE)]),
+        outcome(ROWS, changes, gone=[lost(2, WEST), lost(11, NOWHERE), lost(1, WEST, "FIN1")]),
         no_fix=without_fix(3, 0, 1, first=10),
         degraded=without_fix(3, 0, 1, first=11),
         tracks=np.concatenate([point(9, WEST), point(9, WEST, callsign=ROWS[1]["callsign"])]),
@@ -70,7 +69,7 @@ def test_a_fleet_is_sent_every_kind_of_row_of_its_own_aircraft_and_no_other(flee
     own = {name: getattr(routes, name).of("air").tolist() for name in routes.__struct_fields__}
     assert own == {
         "verdicts": [0, 1, 4, 5],
-        "lost": [1],
+        "lost": [1, 2],
         "incidents": [1],
         "no_fix": [1],
         "tracks": [1],
@@ -79,25 +78,6 @@ def test_a_fleet_is_sent_every_kind_of_row_of_its_own_aircraft_and_no_other(flee
     }
     assert routes.verdicts.of("local").tolist() == [1, 5]
     assert routes.verdicts.of("west").tolist() == [2, 5]
-
-
-@pytest.mark.parametrize("fails_over", [False, True])
-async def test_revisions_and_losses_follow_the_callsign_that_the_verdict_had(fleets, fails_over):
-    writer = await Writer().start()
-    writer.registry.apply(Change(operators=fleets))
-    await writer.tick([flight(1, None, seq=1), flight(2, "FIN2", seq=1), flight(3, "FIN3")])
-    await writer.tick([flight(1, "FIN1", seq=2), flight(2, "DLH2", seq=2)])
-    if fails_over:
-        writer.fail_over()
-        await writer.routing.prepare(writer.writer.last, writer.progress)
-        await writer.routing.finish_recalling()
-    revised = [
-        flight(n, name, seq=seq, revision=1)
-        for n, name in [(1, "FIN1"), (2, "DLH2")]
-        for seq in (1, 2)
-    ]
-    sent = await writer.tick(revised, [lost(n, NOWHERE) for n in (1, 2, 3, 4)])
-    assert sent == [{"air": [1, 2]}, {"air": [0, 2]}]
 
 
 def test_an_export_has_only_the_fleets_rows(fleets):

@@ -36,24 +36,12 @@ def test_the_memory_for_a_tick_does_not_grow_with_rows_times_polygons():
     assert len(sent) == 1000 and peak_bytes < 2e6
 
 
-@pytest.mark.parametrize("steps_s", [[1] * 10, [100]], ids=["a stall", "a leap"])
-async def test_a_fleet_of_callsigns_is_sent_lost_however_late(fleets, steps_s, monkeypatch):  # noqa: F811
-    writer = await Writer().start()
-    writer.registry.apply(Change(operators=fleets))
-    await writer.tick([flight(1, "FIN1")])
-    late = lambda *rows, **more: outcome(*rows, **more, issued=2e9)  # noqa: E731
-    monkeypatch.setattr("tests.live.delivery.test_routing.outcome", late)
-    for step_s in steps_s[:-1]:
-        await writer.tick(after_s=step_s)
-    assert await writer.tick(gone=[lost(1, NOWHERE)], after_s=steps_s[-1]) == [{}, {"air": [0]}]
-
-
 async def test_a_takeover_does_not_wait_for_the_dispatchers_state(fleets, monkeypatch):  # noqa: F811
     writer = await Writer().start()
     writer.registry.apply(Change(operators=fleets))
     await writer.tick([flight(1, "FIN1")])
     monkeypatch.setattr(routing, "recover", lambda *_: asyncio.Event().wait())
     writer.fail_over()
-    assert await writer.tick(gone=[lost(1, NOWHERE)]) == [{}, {"air": [0]}]
+    assert await writer.tick(gone=[lost(1, NOWHERE, "FIN1")]) == [{}, {"air": [0]}]
     assert writer.routing.is_ready_for(outcome([flight(1, "FIN1")]))
     writer.routing.close()

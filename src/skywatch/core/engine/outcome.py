@@ -36,7 +36,7 @@ class VerdictRow(Row):
     lat: Float64  # NaN until it can be decoded
     lon: Float64
     body: UInt64
-    callsign: UInt64  # eight characters of six bits, as sent; 0 if unknown
+    callsign: UInt64  # eight characters of six bits, as sent, or 0; the same in every revision
     head: UInt32  # the aircraft is the low 24 bits
     seq: UInt32  # if `late`, that of the last message sent before this one, or UNTOLD
     late_number: UInt32  # counts the aircraft's late verdicts, to give each its own id
@@ -79,6 +79,7 @@ class Lost(Row):
     route_lon: Float32
     route_true_lat: Float32
     route_true_lon: Float32
+    callsign: UInt64
 
 
 LOST = dtype_of(Lost)
@@ -147,6 +148,7 @@ class Fixed(Row):
     heard_lat: Float32  # the site of one of its hearers, so never publish it; 0 if unknown
     heard_lon: Float32
     clean: bool  # its last verdict was
+    callsign: UInt64
 
 
 FIXED = dtype_of(Fixed)

@@ -57,7 +57,7 @@ def decode_answer(data: bytes) -> Answer:
         return _with_outcomes(answer, map(upgraded, _outcomes(answer)))
     narrow = unpack(_NARROW_FORMAT, data, _Narrow)
     pairs = zip(_outcomes(answer := _unpacked(narrow.rest)), narrow.ids, strict=True)
-    return _with_outcomes(answer, (replace(o, receptions=ids.widened()) for o, ids in pairs))
+    return _with_outcomes(answer, (upgraded(replace(o, receptions=i.widened())) for o, i in pairs))
 
 
 def _packed(answer: Answer, squeezed: bool) -> bytes:

@@ -9,8 +9,10 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.core.engine.callsigns import callsign_of
 from skywatch.core.engine.sequencing.position.cpr import FOOT_M
 from skywatch.formats.warnings import AHEAD_S, AircraftWarning
+from skywatch.live.delivery.fleets import callsign_codes
 from skywatch.live.delivery.grouping import Source
 from skywatch.live.delivery.regions import ROUTE, Regions
 from skywatch.live.delivery.scene import Scene
@@ -35,6 +37,7 @@ class Courses(NamedTuple):
     time: float
     on_s: float  # for how long its source has been on
     aircraft: Array
+    callsigns: Array
     places: Array  # as in `Flights`
     per_s: Array  # and how they change
     is_degraded: Array
@@ -49,8 +52,8 @@ class Courses(NamedTuple):
         per_s = census.motion(rows := np.flatnonzero(is_near))
         rows, per_s = (each[per_s.any(axis=1)] for each in (rows, per_s))
         places = np.c_[census.places[rows], census.altitude_m[rows]]
-        on_s = scene.judged - source.since
-        return cls(scene.judged, on_s, census.aircraft[rows], places, per_s, is_own[rows])
+        on_s, who = scene.judged - source.since, (census.aircraft[rows], census.callsigns[rows])
+        return cls(scene.judged, on_s, *who, places, per_s, is_own[rows])
 
 
 def chances(fit: Fit, courses: Courses) -> Array:
@@ -80,6 +83,7 @@ def forecast(name: str, fit: Fit, courses: Courses) -> list[AircraftWarning]:
         lat, lon, expected_lat, expected_lon = (round(each, 3) for each in places)
         warning = AircraftWarning(
             aircraft=f"{courses.aircraft[row]:06x}",
+            callsign=callsign_of(courses.callsigns[row]),
             area_event=name,
             issued=round(courses.time, 3),
             lat=lat,
@@ -97,9 +101,10 @@ def forecast(name: str, fit: Fit, courses: Courses) -> list[AircraftWarning]:
 def addressed(
     warnings: list[AircraftWarning], regions: Regions
 ) -> list[tuple[AircraftWarning, list[str]]]:
-    """Each goes to the operators in whose regions its aircraft is, or is expected to be struck."""
+    """Each goes to the operators of its aircraft, where that is and where it is to be struck."""
     rows = [
-        (w.lat, w.lon, w.expected_lat, w.expected_lon, int(w.aircraft, 16), 0) for w in warnings
+        (w.lat, w.lon, w.expected_lat, w.expected_lon, int(w.aircraft, 16), callsign)
+        for w, callsign in zip(warnings, callsign_codes(w.callsign for w in warnings), strict=True)
     ]
     operators: list[list[str]] = [[] for _ in warnings]
     for operator, row in regions.recipients(np.array(rows, ROUTE)).pairs(np.ones(len(rows), bool)):

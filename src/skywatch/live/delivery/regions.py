@@ -14,7 +14,7 @@ from skywatch.cluster.registry import Operator
 from skywatch.core.engine.outcome import Outcome
 from skywatch.formats.regions import region_polygons
 from skywatch.formats.routes import NOBODY, Recipients, Routes
-from skywatch.live.delivery.fleets import Fleets, PastCallsigns, callsign_codes
+from skywatch.live.delivery.fleets import Fleets, callsign_codes
 from skywatch.live.delivery.operators import read_operators
 
 PLACES: Final = "route_lat", "route_lon", "route_true_lat", "route_true_lon"
@@ -57,7 +57,7 @@ class Regions:
             for each in operators
         }
         self._ids, every = [*self._regions], [*self._regions.values()]
-        self.fleets = Fleets({at: r.fleet for at, r in enumerate(every) if r.fleet})
+        self._fleets = Fleets({at: r.fleet for at, r in enumerate(every) if r.fleet})
         self._fleet_areas = np.array([r.polygons[0] if r.fleet else None for r in every], object)
         self.has_fleets = any(each.fleet for each in every)
         plain = [at for at, region in enumerate(every) if not region.fleet]
@@ -71,11 +71,9 @@ class Regions:
     def read(cls, path: Path) -> Self:
         return cls(read_operators(path))
 
-    def route(self, outcome: Outcome, past: PastCallsigns | None = None) -> Routes:
-        """Without `past`, no revision or `lost` goes to a fleet of callsigns."""
-        verdicts, lost, points = outcome.verdicts, outcome.lost, outcome.tracks
-        callsigns = (past or PastCallsigns()).of(outcome) if self.has_fleets else (0, 0)
-        claims = _routes(verdicts[[*PLACES]], verdicts["head"] & 0xFFFFFF, callsigns[0])
+    def route(self, outcome: Outcome) -> Routes:
+        verdicts, points = outcome.verdicts, outcome.tracks
+        claims = _routes(verdicts[[*PLACES]], verdicts["head"] & 0xFFFFFF, verdicts["callsign"])
         for name in ("lat", "lon"):  # rounding may have taken the claim across a border
             is_claim = verdicts[name].astype("f4") == verdicts[f"route_{name}"]
             np.copyto(claims[f"route_{name}"], verdicts[name], where=is_claim)
@@ -91,7 +89,7 @@ class Regions:
         for name in ("route_true_lat", "route_true_lon"):
             belated[name][np.isfinite(belated["route_lat"])] = np.nan
         tables = incidents, outcome.no_fix, tracks, outcome.degraded, belated
-        told = self._either_side(_routes(lost[[*PLACES]], lost["aircraft"], callsigns[1]))
+        told = self._either_side(_routes(outcome.lost[[*PLACES]], *_whose(outcome.lost)))
         return Routes(self.recipients(claims), told, *map(self.recipients, tables))
 
     def _either_side(self, lost: Array) -> Recipients:
@@ -104,7 +102,7 @@ class Regions:
         return Recipients.each(own)
 
     def recipients(self, table: Array) -> Recipients:
-        """Route rows by the claim and by where they are heard. A border belongs to both sides."""
+        """Whom each row is for, by its `ROUTE` fields alone. A border belongs to both sides."""
         count = len(table)
         if not count:
             return NOBODY
@@ -115,7 +113,7 @@ class Regions:
         owners, points = self._containing(lat[known], lon[known])
         pairs = owners * count + known[points] % count
         if self.has_fleets:
-            owners, rows = self.fleets.members(*_whose(table))
+            owners, rows = self._fleets.members(*_whose(table))
             both = np.stack([rows, rows + count])
             inside = shapely.intersects_xy(self._fleet_areas[owners], lon[both], lat[both])
             pairs = np.concatenate([pairs, (owners * count + rows)[inside.any(axis=0)]])
@@ -136,7 +134,7 @@ def _whose(table: Array) -> tuple[Array, Array]:
     return table["aircraft"], table["callsign"]
 
 
-def _routes(places: Array, aircraft: Array, callsigns: Array | int) -> Array:
+def _routes(places: Array, aircraft: Array, callsigns: Array) -> Array:
     routes = np.empty(len(places), ROUTE)
     routes[[*PLACES]], routes["aircraft"], routes["callsign"] = places, aircraft, callsigns
     return routes

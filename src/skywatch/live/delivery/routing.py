@@ -20,7 +20,6 @@ from skywatch.core.engine.outcome import Outcome
 from skywatch.core.intake.records import TICK_S
 from skywatch.formats.tick import Progress, SavedTick, Terms, decode_progress, decode_tick
 from skywatch.live.delivery.audiences import Audiences
-from skywatch.live.delivery.fleets import PastCallsigns
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.delivery.rerouting import Rerouting, Sent
 from skywatch.live.delivery.steps import recover
@@ -57,7 +56,6 @@ class Routing:
         self._number = 0
         self._terms: Terms | None = None
         self._audiences, self._store = Audiences(), store
-        self._callsigns = PastCallsigns()
         self._recalling: asyncio.Task[None] | None = None
 
     def close(self) -> None:
@@ -87,9 +85,6 @@ class Routing:
         self._limits_km = self._registry.limits_km
         if not self._recalling:
             self._recalling = asyncio.create_task(self._recall(number))
-            if self._regions.fleets.go_by_callsign:
-                async for tick in _ticks(await self._followed(number)):
-                    self._callsigns.take(tick.outcome, self._regions.fleets, tick.progress.now)
         if self._recalling.done():
             self._recalling.result()
 
@@ -103,8 +98,7 @@ class Routing:
         await self._recalling
 
     def tick(self, progress: Progress, outcome: Outcome) -> SavedTick:
-        self._callsigns.take(outcome, self._regions.fleets, progress.now)
-        routes = self._regions.route(outcome, self._callsigns)
+        routes = self._regions.route(outcome)
         if self._rerouting:
             routes = self._rerouting.correct(outcome, routes)
         routes = replace(routes, tracks=self._audiences.widen(outcome, routes))

@@ -36,6 +36,7 @@ class Census:
         self.aircraft, self.time, self._newest = keys[firsts] >> 32, times[new], rows.take(new)
         self._flown_s, newest = np.maximum(self.time - times[self._old], 1.0), self._newest
         self.places, self.altitude_m = _points(newest["lat"], newest["lon"]), _altitudes_m(newest)
+        self.callsigns = newest["callsign"]
         self.is_clean = newest["clean"] | (newest["heard_lat"] == 0)  # earlier engines did not say
 
     def motion(self, rows: Array) -> Array:

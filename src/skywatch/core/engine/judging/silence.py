@@ -43,6 +43,7 @@ def tell_lost(sky: Sky, slot: int, now: float, out: Output) -> float:
         out.counts[0].lost += 1
         lost.aircraft, lost.route_lat, lost.route_lon = sky.addresses[slot], route.lat, route.lon
         lost.route_true_lat, lost.route_true_lon = route.true_lat, route.true_lon
+        lost.callsign = aircraft.last_callsign
     return math.inf
 
 

@@ -70,6 +70,7 @@ def route(
     """Fix where a first verdict goes. Its revisions follow it."""
     to = message.route
     to.lat, to.lon = verdict.lat, verdict.lon
+    message.callsign = verdict.callsign = aircraft.callsign
     if math.isnan(to.lat) and verdict.time - aircraft.last_time < _ROUTE_LASTS_S:
         to.lat, to.lon = aircraft.route.lat, aircraft.route.lon
     _complete(message, verdict, copies, sites)
@@ -86,6 +87,7 @@ def keep_route(
     """
     route = aircraft.route
     route.lat, route.lon = claim
+    aircraft.last_callsign = verdict.callsign
     if verdict.verdict != Verdict.INSUFFICIENT_COVERAGE.value or not aircraft.incident.began:
         route.true_lat, route.true_lon = true
 
@@ -122,7 +124,7 @@ def finish(
     out: Output,
 ) -> None:
     _address(verdict, message.route)
-    verdict.seq, verdict.callsign = message.seq, aircraft.callsign
+    verdict.seq, verdict.callsign = message.seq, message.callsign
     waited_s = math.floor(max(verdict.time - message.claim.time, 0.0))  # if `time` is an arrival
     verdict.true_radius_km += 1e-3 * FASTEST_M_S * waited_s
     message.judged, message.verdict, message.count_judged = True, verdict.verdict, message.count

@@ -24,8 +24,10 @@ def vote(
     for row, squitter in enumerate(squitters):
         trusted = squitter.receiver < len(feeds) and not feeds[squitter.receiver].set_aside
         body, time = int(np.int64(squitter.body)), squitter.server_time
-        if slots[row] != NONE and trusted and now - time < _VOTE_LASTS_S:
-            aircraft = fleet[slots[row]]
+        if slots[row] == NONE or not trusted:
+            continue
+        aircraft = fleet[slots[row]]
+        if now - time < _VOTE_LASTS_S or not aircraft.callsign:  # a backlog renames nobody
             crowded = has_authority(aircraft, now)
             aircraft.callsign = elect(
                 aircraft.votes, aircraft.callsign, crowded, squitter.receiver, body, time

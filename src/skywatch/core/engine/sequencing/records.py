@@ -146,6 +146,7 @@ class Message(Row):
     count_judged: UInt16
     hurried: bool  # it followed its track's last sooner than a transponder can
     prompt: bool  # some copy of it is no backlog
+    filed: UInt16  # of a repeat: see `filing`
     generation: UInt32  # of that track
     seq: UInt32
     route: Route
@@ -161,20 +162,20 @@ class Message(Row):
     footing: UInt8
     repeat: bool  # another message had its bytes
     timed: bool  # its verdicts give its time of sending, and not of arrival
+    ranked: bool  # its time proves that all of its register's earlier sendings came before it
+    doubtful: bool  # nothing shows it but its aircraft's silence
     first_seen: Float64  # the least `server_time` of its copies
     rank: Float64  # of the copy that gave `claim.time`; lower is better
     stamp: Stamp
     fitted: UInt32  # 1 more than its aircraft's `last_seq` at its last `fit`; 0 if redated
+    sending: UInt32  # which of its register's sendings it is, from 1; or 0
     since: Float64  # see `proofs`, for these five
     slack_s: Float32
     counters: UInt8
     prompt_counters: UInt8
     unbroken: bool
     young: bool  # its first copy came on a new connection
-    sending: UInt32  # which of its register's sendings it is, from 1; or 0
-    filed: UInt16  # of a repeat: see `filing`
-    ranked: bool  # its time proves that all of its register's earlier sendings came before it
-    doubtful: bool  # nothing shows it but its aircraft's silence
+    callsign: Int64  # that its first verdict gave
     earliest: Float64  # its `since`, if that cannot be late: see `precedence.take_in`
 
 
@@ -264,6 +265,7 @@ class Aircraft(Row):
     next_mark: UInt32
     main_generation: UInt32  # of the track that the crowd last heard
     callsign: Int64
+    last_callsign: Int64  # that went with `route`
     last_count: UInt8  # of `last_copies`
     last_timed: bool
     last_strong: bool  # its last message had three witnesses

@@ -225,6 +225,7 @@ def _count(aircraft: Followed, census: int, site: Record, fixed: Fixed) -> None:
     """Also note how it has moved since the last census."""
     fixed.aircraft, fixed.lat, fixed.lon = aircraft.key - 1, aircraft.lat, aircraft.lon
     fixed.altitude_m, fixed.clean = aircraft.last_altitude_m, aircraft.belief == CLEAN
+    fixed.callsign = aircraft.callsign
     fixed.heard_lat, fixed.heard_lon = to_lat_lon((site.x, site.y, site.z))
     flown_s = aircraft.fix_time - aircraft.census_time
     if aircraft.census and flown_s > 1.0:
