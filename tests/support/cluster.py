@@ -17,6 +17,7 @@ import uuid
 import psutil
 
 from skywatch.base.children import dying_with_parent
+from skywatch.cluster.health import CHILDREN
 
 READY_S = 240
 WORLD = [[[-180, -90], [180, -90], [180, 90], [-180, 90], [-180, -90]]]
@@ -110,9 +111,9 @@ class Cluster:
         return skywatch(*arguments, "--dir", self.folder, check=check)
 
     def status(self, *, watchers=False):
-        """A watcher comes and goes with its dispatcher's tenures, so most tests leave those out."""
+        """A dispatcher's children come and go with its tenures, so most tests leave those out."""
         status = json.loads(self.run("status", "--json", check=False).stdout)
-        status["nodes"] = [e for e in status["nodes"] if watchers or e["role"] != "watcher"]
+        status["nodes"] = [e for e in status["nodes"] if watchers or e["role"] not in CHILDREN]
         return status
 
     def wait_ready(self, timeout_s=READY_S):

@@ -3,8 +3,12 @@
 import ctypes
 import os
 import signal
+import struct
 from collections.abc import Callable
 from typing import Final
+
+LENGTH: Final = struct.Struct("<I")
+"""Comes before each message on the pipe between a child and its parent."""
 
 _PR_SET_PDEATHSIG: Final = 1
 _PR_SET_NAME: Final = 15

@@ -3,7 +3,7 @@ import click
 from skywatch.base.errors import InputError
 from skywatch.cli._cluster import config_option
 from skywatch.cluster.config import LODGERS, Config, Layout, NodeSpec, Role, load_config
-from skywatch.cluster.health import WATCHER
+from skywatch.cluster.health import CHILDREN
 from skywatch.cluster.supervision.control import ask
 
 _TIMEOUT_S = 30.0
@@ -20,7 +20,8 @@ _TIMEOUT_S = 30.0
 )
 def command(name: str, config: Config, trust_disk: bool) -> None:
     """Start a stopped node again, with whatever its data folder now holds."""
-    if (parent := name.removesuffix(f"-{WATCHER}")) != name and parent.startswith(Role.DISPATCHER):
+    parent, _, role = name.rpartition("-")
+    if role in CHILDREN and parent.startswith(Role.DISPATCHER):
         click.echo(f"{name} is started by {parent}, whenever that runs")
         return
     for machine, lost in config.layout.lost.items() if config.machine is None else ():

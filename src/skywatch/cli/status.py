@@ -9,7 +9,7 @@ import psutil
 from skywatch.base.errors import SkywatchError
 from skywatch.cli._cluster import folder_option
 from skywatch.cluster.config import Config, load_config
-from skywatch.cluster.health import FROZEN, WATCHER, WATCHER_PID, ClusterStatus, NodeStatus
+from skywatch.cluster.health import CHILDREN, FROZEN, ClusterStatus, NodeStatus
 from skywatch.cluster.supervision.control import read_status
 
 
@@ -20,7 +20,7 @@ def command(folder: Path, as_json: bool) -> None:
     """Show every node. Exits 0 only if the cluster could take a failure at full speed."""
     try:
         status = read_status(config := load_config(folder))
-        _add_watchers(status, config)
+        _add_children(status, config)
     except SkywatchError as error:
         status = ClusterStatus(ready=False, problems=[str(error)])
     if as_json:
@@ -32,13 +32,13 @@ def command(folder: Path, as_json: bool) -> None:
     sys.exit(0 if status.ready else 1)
 
 
-def _add_watchers(status: ClusterStatus, config: Config) -> None:
+def _add_children(status: ClusterStatus, config: Config) -> None:
     """Each comes before its dispatcher, with which it dies, so all can be signalled in order."""
     nodes, local = list[NodeStatus](), {each.name for each in config.local_nodes}
     for node in status.nodes:
-        if pid := int(node.facts.pop(WATCHER_PID, 0)):
-            name = f"{node.name}-{WATCHER}"
-            own = msgspec.structs.replace(node, name=name, role=WATCHER, pid=pid, data_dir=None)
+        for role in (each for each in CHILDREN if f"{each}_pid" in node.facts):
+            name, pid = f"{node.name}-{role}", int(node.facts.pop(f"{role}_pid"))
+            own = msgspec.structs.replace(node, name=name, role=role, pid=pid, data_dir=None)
             own.facts, own.problems, own.alarms = {}, [], []
             with contextlib.suppress(psutil.Error):
                 if node.name in local and psutil.Process(pid).status() == psutil.STATUS_STOPPED:

@@ -8,9 +8,19 @@ import click
 from skywatch.cli._cluster import config_option
 from skywatch.cli._display import print_rows
 from skywatch.cluster import edits, logs
-from skywatch.cluster.access import commit, connect, current_registry, majority_answers, withdraw
+from skywatch.cluster.access import (
+    LEASE_S,
+    commit,
+    connect,
+    current_registry,
+    majority_answers,
+    withdraw,
+)
 from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Change, WebhookFormat
+from skywatch.live.delivery.paging.books import Books, book_of
+
+_ENDING_S = 15.0
 
 
 @click.group()
@@ -86,8 +96,29 @@ def list_(config: Config) -> None:
 @click.argument("url")
 @config_option
 def remove(operator: str, url: str, config: Config) -> None:
-    """Stop posting to an address."""
+    """Stop posting to an address. An Alertmanager's pages are ended first."""
+    try:
+        asyncio.run(_end_pages(config, operator, url))
+    except TimeoutError:
+        click.echo("Warning: it has not accepted its pages' ends, so they fire for a day", err=True)
     withdraw(config, lambda registry: edits.remove_webhook(registry, operator, url))
+
+
+async def _end_pages(config: Config, operator: str, url: str) -> None:
+    """An address that takes no kind of page is posted the ends of those that stand."""
+    async with connect(config) as (store, registry):
+        hooks = edits.operator_named(registry, operator).webhooks
+        hook = next((each for each in hooks if each.url == url), None)
+        if not hook or hook.format != "alertmanager":
+            return
+        nothing: dict[str, Any] = dict.fromkeys(("incidents", "area_events", "coverage"), False)
+        async with majority_answers(config):
+            await registry.edit(
+                lambda now: edits.add_webhook(now, operator, url, hook.secret, 0, **nothing)
+            )
+        async with asyncio.timeout(_ENDING_S):
+            await asyncio.sleep(LEASE_S)  # after which no new page is begun
+            await Books(await store.ledger(logs.PAGES)).until_ended(book_of(operator, hook))
 
 
 @command.command()

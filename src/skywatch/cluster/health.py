@@ -23,8 +23,8 @@ STARTING: Final = "starting"
 """The one problem of a node that has not yet said that it is ready."""
 FROZEN: Final = "frozen"
 """The problem of a node whose process has been stopped by a signal."""
-WATCHER, WATCHER_PID = "watcher", "watcher_pid"
-"""The role by which `status` lists a dispatcher's child, and the fact that gives its pid."""
+WATCHER, POSTER = CHILDREN = "watcher", "poster"
+"""The roles by which `status` lists a dispatcher's children. Its fact `ROLE_pid` gives each."""
 
 
 class NodeHealth(msgspec.Struct):

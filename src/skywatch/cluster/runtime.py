@@ -4,6 +4,9 @@ import asyncio
 import contextlib
 import gc
 import signal
+from collections.abc import Awaitable, Callable
+from types import SimpleNamespace
+from typing import Any
 
 import msgspec
 import prometheus_client
@@ -30,13 +33,16 @@ _TRIM_EVERY_S, _TRIMS_PER_COLLECTION = 15.0, 4
 _log = structlog.get_logger()
 
 
-async def run_node(config: Config, spec: NodeSpec) -> None:
+async def run_node(
+    config: Config, spec: NodeSpec, child: Callable[[Node], Awaitable[None]] | None = None
+) -> None:
+    """A node's `child` runs in place of its role, and leaves the supervisor's probes to it."""
     awaited = spec.role in (Role.INGEST, Role.GATEWAY)
     starting = asyncio.create_task(
         RightOfWay.on_machine(config.folder).claim_while(lambda: awaited)
     )
     await asyncio.sleep(0)
-    role = load_role(spec.role)
+    role: Any = SimpleNamespace(run=child) if child else load_role(spec.role)
     _log.info("loaded")
     async with (
         Store.connect(access_of(config), spec.machine) as store,
@@ -55,7 +61,8 @@ async def run_node(config: Config, spec: NodeSpec) -> None:
         node = Node(config, spec, store, registry, _log, clock.now, clock.leapt_at, way=way)
         _follow_layout(node)
         registry.on_change(lambda _change: _follow_layout(node))
-        tasks.create_task((await _serve_probes(node)).serve_forever())
+        if not child:
+            tasks.create_task((await _serve_probes(node)).serve_forever())
         tasks.create_task(registry.follow())
         tasks.create_task(_end_the_start(node, starting))
         tasks.create_task(_give_memory_back())

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from skywatch.base import edition
 from skywatch.base.errors import InputError
 from skywatch.cluster import edits
-from skywatch.cluster.registry import Change, Fleet, Registry
+from skywatch.cluster.registry import Fleet, Registry
 from skywatch.core.engine.callsigns import callsign_of
 from skywatch.history.archive.tables.verdicts import ticks_table
 from skywatch.live.delivery.fleets import callsign_codes

@@ -14,7 +14,7 @@ import structlog
 from skywatch.cluster.logs import shard_log
 from skywatch.core.engine.outcome import Verdict
 from skywatch.formats import coverage
-from skywatch.live.delivery import node, passes, tenure, watcher_link
+from skywatch.live.delivery import passes, tenure, watcher_link, webhooks
 from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.delivery.outlooks import Outlooks
 from skywatch.live.delivery.spells import Spells
@@ -131,7 +131,7 @@ def test_a_jam_that_came_and_went_while_the_watcher_was_stuck_has_its_event():
 @pytest.mark.parametrize(
     ("owner", "name"),
     [
-        (node, "_post_webhooks"),
+        (webhooks.Webhooks, "run"),
         (passes, "save"),
         (passes, "add_up_days"),
         (tenure.Tenure, "_address_warnings"),

@@ -60,7 +60,7 @@ async def served(monkeypatch):
 async def cursors_saved(rig, hook, alert=0):
     cursors = Cursors(await rig.store.ledger(WEBHOOKS))
     for key, seq in [((), alert), (("area events",), 0)][: 1 + hook.area_events]:
-        name = webhooks._digest("west", hook.url, *key)
+        name = webhooks.digest("west", hook.url, *key)
         while (saved := await cursors.get(name)) is None or saved < seq:
             await asyncio.sleep(0.05)
 

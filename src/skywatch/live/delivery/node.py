@@ -2,14 +2,15 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 
 from skywatch.cluster.logs import ALERTS, INTERFERENCE, INTERFERENCE_DAYS, PAGES, WEBHOOKS
 from skywatch.cluster.node import Node
-from skywatch.live.delivery.saved import SavedAlerts
+from skywatch.live.delivery.poster_link import Posters
 from skywatch.live.delivery.tenure import Tenure
 from skywatch.live.delivery.watcher_link import Hosts, Processes
-from skywatch.live.delivery.webhooks import Webhooks
-from skywatch.storage.log import Duty, Log
+from skywatch.live.delivery.webhooks import post_all
+from skywatch.storage.log import Duty
 
 MAX_LAG_S = 2.0
 
@@ -17,13 +18,17 @@ MAX_LAG_S = 2.0
 async def run(node: Node) -> None:
     async with (
         contextlib.aclosing(Processes(node.facts)) as processes,
+        contextlib.aclosing(Posters(node)) as posters,
         asyncio.TaskGroup() as group,
     ):
         group.create_task(processes.keep_spare())
-        await serve(node, processes)
+        group.create_task(posters.keep_spare())
+        await serve(node, processes, posters.post)
 
 
-async def serve(node: Node, hosts: Hosts) -> None:
+async def serve(
+    node: Node, hosts: Hosts, post: Callable[[Node], Awaitable[None]] = post_all
+) -> None:
     log = await node.store.log(ALERTS)
     # A new one has no leader at first.
     ledgers = WEBHOOKS, PAGES, INTERFERENCE, INTERFERENCE_DAYS
@@ -38,11 +43,4 @@ async def serve(node: Node, hosts: Hosts) -> None:
         await hosts.prepare()
         async with duty.tenure() as writer:
             tenure, node.facts["duty"] = Tenure(node, hosts), "active"
-            await tenure.run(log, writer, lambda: _post_webhooks(node, log))
-
-
-async def _post_webhooks(node: Node, log: Log) -> None:
-    alerts = await SavedAlerts.load(log)
-    async with asyncio.TaskGroup() as group:
-        group.create_task(alerts.follow())
-        await Webhooks(node, alerts).run()
+            await tenure.run(log, writer, lambda: post(node))

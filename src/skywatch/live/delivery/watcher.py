@@ -7,7 +7,6 @@ So it can be killed at any time, and whatever it does to its processor holds up 
 import contextlib
 import gc
 import os
-import struct
 import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -19,7 +18,7 @@ import scipy.special  # noqa: F401 (or the first event would wait for these to l
 import structlog
 
 from skywatch.base import edition
-from skywatch.base.children import name_process
+from skywatch.base.children import LENGTH, name_process
 from skywatch.base.log_format import configure_logging
 from skywatch.base.packing import pack, unpack
 from skywatch.formats.reports import Passes
@@ -30,8 +29,6 @@ from skywatch.live.delivery.passes import PassCounter
 from skywatch.live.delivery.watching import Findings, Submit, Watching
 
 FORMAT: Final = "watcher/1"
-LENGTH: Final = struct.Struct("<I")
-"""Comes before each request and each report."""
 SLOW_FIT_S: Final = 10.0
 """A fit or a forecast that has taken longer than this is late."""
 _CATCHING_UP_S: Final = 3.0

@@ -11,19 +11,18 @@ from typing import Final, Protocol, TypeAlias
 from msgspec.structs import replace
 
 from skywatch.base import edition
-from skywatch.base.children import dying_with_parent
+from skywatch.base.children import LENGTH, dying_with_parent
 from skywatch.base.packing import pack, unpack
-from skywatch.cluster.health import WATCHER_PID
+from skywatch.cluster.health import WATCHER
 from skywatch.cluster.node import Node
 from skywatch.formats.steps import Position
-from skywatch.live.delivery import watcher
 from skywatch.live.delivery.alerting import Alerting
 from skywatch.live.delivery.excerpts import Excerpt, Part
 from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.delivery.reading import POSITION_STEP_S, Reading
 from skywatch.live.delivery.side_jobs import SideJobs
 from skywatch.live.delivery.spells import SAVED_WITHIN_S
-from skywatch.live.delivery.watcher import FORMAT, LENGTH, Report, Start, Turn
+from skywatch.live.delivery.watcher import FORMAT, Report, Start, Turn
 
 NAMING_S: Final = 0.2
 """The most that an alert waits to name its area event. None waits for a turn that is overdue."""
@@ -49,46 +48,63 @@ class Hosts(Protocol):
 class Processes:
     """Keeps one started, since loading takes seconds, and a takeover has none to spare."""
 
-    def __init__(self, facts: dict[str, float | str]) -> None:
-        """`facts` are the node's, by which `status` lists the process."""
-        self._facts = facts
+    def __init__(
+        self, facts: dict[str, float | str], role: str = WATCHER, greeting: bytes = b""
+    ) -> None:
+        """`facts` are the node's, by which `status` lists it. Each is sent any `greeting` first."""
+        self._facts, self._role, self._greeting = facts, role, greeting
         self._spare: asyncio.subprocess.Process | None = None
+        self._starting, self._is_in_use = asyncio.Lock(), False
+
+    def is_wanted(self) -> bool:
+        return True
 
     async def prepare(self) -> asyncio.subprocess.Process:
-        if not self._spare or self._spare.returncode is not None:
-            self._spare = None  # so that `keep_spare` starts no second one meanwhile
-            pipe, command = asyncio.subprocess.PIPE, (sys.executable, "-P", "-m", watcher.__name__)
-            self._spare = await asyncio.create_subprocess_exec(
-                *command, stdin=pipe, stdout=pipe, preexec_fn=dying_with_parent()
-            )
-            self._facts[WATCHER_PID] = str(self._spare.pid)
-        return self._spare
+        async with self._starting:
+            if not self._spare or self._spare.returncode is not None:
+                pipe = asyncio.subprocess.PIPE
+                command = sys.executable, "-P", "-m", f"{__package__}.{self._role}"
+                self._spare = await asyncio.create_subprocess_exec(
+                    *command, stdin=pipe, stdout=pipe, preexec_fn=dying_with_parent()
+                )
+                self._facts[f"{self._role}_pid"] = str(self._spare.pid)
+                if self._greeting:
+                    _send(self._spare, self._greeting)
+            return self._spare
 
     async def keep_spare(self) -> None:
         while True:
+            if self.is_wanted() and not self._is_in_use:
+                with contextlib.suppress(OSError):  # the job that needs it will raise the alarm
+                    await self.prepare()
             await asyncio.sleep(1)
-            if self._spare and self._spare.returncode is not None:
-                await self.prepare()
 
     @contextlib.asynccontextmanager
     async def next(self) -> AsyncIterator[Ask]:
+        self._is_in_use = True
         process, self._spare = await self.prepare(), None
 
         async def ask(request: bytes) -> bytes:
-            assert process.stdin and process.stdout
-            process.stdin.write(LENGTH.pack(len(request)) + request)
+            assert process.stdout
+            _send(process, request)
             (length,) = LENGTH.unpack(await process.stdout.readexactly(LENGTH.size))
             return await process.stdout.readexactly(length)
 
         try:
             yield ask
         finally:
-            self._facts.pop(WATCHER_PID, None)
+            self._facts.pop(f"{self._role}_pid", None)
+            self._is_in_use = False
             await _end(process)
 
     async def aclose(self) -> None:
         if self._spare:
             await _end(self._spare)
+
+
+def _send(process: asyncio.subprocess.Process, request: bytes) -> None:
+    assert process.stdin
+    process.stdin.write(LENGTH.pack(len(request)) + request)
 
 
 async def _end(process: asyncio.subprocess.Process) -> None:

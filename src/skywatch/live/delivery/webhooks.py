@@ -7,7 +7,6 @@ A message is posted until it is accepted, and only then the next. It can arrive 
 
 import asyncio
 import contextlib
-import hashlib
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
@@ -17,20 +16,19 @@ from http import HTTPStatus
 from typing import NamedTuple, TypeAlias
 
 import aiohttp
-import msgspec
 import standardwebhooks
 from prometheus_client import Gauge
 
 from skywatch.cluster import edits
 from skywatch.cluster.lease import Lease
-from skywatch.cluster.logs import PAGES, WEBHOOKS
+from skywatch.cluster.logs import ALERTS, PAGES, WEBHOOKS
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Filters, Webhook
 from skywatch.formats.alerts import Alert, Delivery
 from skywatch.live.airspace.chart import Charts
 from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.delivery.paging.bodies import Bodies
-from skywatch.live.delivery.paging.books import Books, Line
+from skywatch.live.delivery.paging.books import Books, Line, book_of, digest
 from skywatch.live.delivery.paging.pager import Pager
 from skywatch.live.delivery.paging.pages import Page, of_incident
 from skywatch.live.delivery.paging.topics import Topic, Topics, is_over, matters
@@ -57,9 +55,11 @@ class _Sender(NamedTuple):
     starts: tuple[tuple[Topic, int | None], ...]  # its topics, each from a step of the alert log
 
     def cursor(self, topic: Topic) -> str:
-        return _digest(self.operator, self.hook.url, *topic.key)
+        return digest(self.operator, self.hook.url, *topic.key)
 
 
+Failing: TypeAlias = dict[str, int]
+"""How many of each operator's endpoints are, for those that have any."""
 _Send: TypeAlias = Callable[[str, str], Awaitable[None]]  # a message's id and text
 
 
@@ -73,14 +73,39 @@ class _Gone(Exception):
     """The endpoint answered 410."""
 
 
+async def post_all(
+    node: Node,
+    tell: Callable[[Failing], None] | None = None,
+    is_on_duty: Callable[[], bool] = lambda: True,
+) -> None:
+    """Unless it has another to `tell` of the endpoints that fail, it shows them itself."""
+    alerts = await SavedAlerts.load(await node.store.log(ALERTS))
+    async with asyncio.TaskGroup() as group:
+        group.create_task(alerts.follow())
+        await Webhooks(node, alerts, is_on_duty).run(tell or partial(show, node))
+
+
+def show(node: Node, failing: Failing) -> None:
+    """In the node's metrics and its status."""
+    _FAILING.clear()
+    for name, count in failing.items():
+        _FAILING.labels(name).set(count)
+    if node.registry.restored and failing:
+        node.facts["webhooks"] = "held until `skywatch webhooks resume`"
+    elif total := sum(failing.values()):
+        node.facts["webhooks"] = f"{total} failing"
+    else:
+        node.facts.pop("webhooks", None)
+
+
 class Webhooks:
-    def __init__(self, node: Node, alerts: SavedAlerts) -> None:
+    def __init__(self, node: Node, alerts: SavedAlerts, is_on_duty: Callable[[], bool]) -> None:
         self._node, self._saved, self._topics = node, alerts, Topics(alerts, node.now)
         self._lease = Lease(node, lambda: alerts.time)
-        self._charts = Charts(node.registry)
+        self._charts, self._is_on_duty = Charts(node.registry), is_on_duty
         self._trying_since: dict[_Sender, float] = {}
 
-    async def run(self) -> None:
+    async def run(self, tell: Callable[[Failing], None]) -> None:
         """Keep the senders that the registry calls for."""
         self._cursors = Cursors(await self._node.store.ledger(WEBHOOKS))
         self._books = Books(await self._node.store.ledger(PAGES))
@@ -96,13 +121,15 @@ class Webhooks:
                         running.pop(gone).cancel()
                     for new in wanted - running.keys():
                         running[new] = group.create_task(self._send_all(new))
-                    self._report()
-                    if self._lease.held():
-                        await self._books.drop_all_but({_book(*each) for each in self._hooks()})
+                    tell(self._failing())
+                    if self._may_post():
+                        await self._books.drop_all_but({book_of(*each) for each in self._hooks()})
                     await asyncio.sleep(_POLL_S)
         finally:
-            _FAILING.clear()
-            self._node.facts.pop("webhooks", None)
+            tell({})
+
+    def _may_post(self) -> bool:
+        return self._lease.held() and self._is_on_duty()
 
     def _hooks(self) -> list[tuple[str, Webhook]]:
         return [(o.id, hook) for o in self._node.registry.operators.values() for hook in o.webhooks]
@@ -122,20 +149,11 @@ class Webhooks:
             wanted.update(_Sender(name, hook, each) for each in groups)
         return wanted
 
-    def _report(self) -> None:
-        node, hooks = self._node, self._hooks()
-        limit = node.now() - FAILING_S
+    def _failing(self) -> Failing:
+        limit, hooks = self._node.now() - FAILING_S, self._hooks()
         stuck = {sender[:2] for sender, since in self._trying_since.items() if since < limit}
         failing = Counter(name for name, hook in hooks if hook.gone or (name, hook) in stuck)
-        _FAILING.clear()
-        for name, _ in hooks:
-            _FAILING.labels(name).set(failing[name])
-        if node.registry.restored and hooks:
-            node.facts["webhooks"] = "held until `skywatch webhooks resume`"
-        elif failing:
-            node.facts["webhooks"] = f"{failing.total()} failing"
-        else:
-            node.facts.pop("webhooks", None)
+        return {name: failing[name] for name, _ in hooks}
 
     async def _send_all(self, sender: _Sender) -> None:
         operator, hook, starts = sender
@@ -173,13 +191,13 @@ class Webhooks:
 
     def _passes(self, sender: _Sender, alert: Alert) -> bool:
         """An incident's first alert that matters is always posted, and so then is its end."""
-        if alert.incident in self._books.of(_book(*sender[:2])):
+        if alert.incident in self._books.of(book_of(*sender[:2])):
             return sender.hook.filters.updates or alert.state != "updated"
         return matters(alert, sender.hook.filters)
 
     async def _note(self, sender: _Sender, alert: Alert) -> None:
         """Only an address with filters needs to know which incidents it has been posted."""
-        book = _book(*sender[:2])
+        book = book_of(*sender[:2])
         is_kept = sender.hook.filters != Filters() and not is_over(alert)
         if is_kept != (alert.incident in self._books.of(book)):
             line = Line(of_incident(alert, None)) if is_kept else None
@@ -190,16 +208,16 @@ class Webhooks:
     ) -> None:
         async def post(pages: list[Page]) -> None:
             text = bodies.of_pages(hook.format, pages)
-            await send(f"msg_{_digest(text)}", text)
+            await send(f"msg_{digest(text)}", text)
 
         async def save_cursor(topic: Topic, seq: int) -> None:
             await self._cursors.advance(sender.cursor(topic), seq)
 
         operator, hook, _ = sender
-        known = _book(operator, hook), self._books, self._topics, seqs
+        known = book_of(operator, hook), self._books, self._topics, seqs
         pager = Pager(operator, hook, *known, self._node.now, bodies.page, post, save_cursor)
         while True:
-            if not await pager.turn():
+            if not (self._may_post() and await pager.turn()):
                 await asyncio.sleep(_POLL_S)
 
     async def _start(self, sender: _Sender, topic: Topic, since: int | None) -> int:
@@ -217,7 +235,7 @@ class Webhooks:
         for earlier in reversed(self._node.registry.predecessors):
             if seq <= topic.last_of(await self._saved.seqs_at(earlier.step), operator):
                 origin = earlier.cluster_id
-        return f"msg_{_digest(origin, operator, *topic.key)}_{seq}"
+        return f"msg_{digest(origin, operator, *topic.key)}_{seq}"
 
     async def _send(self, http: Endpoint, sender: _Sender, message_id: str, text: str) -> None:
         """Until it is accepted, or else the endpoint says that it is gone."""
@@ -236,7 +254,7 @@ class Webhooks:
     async def _attempt(
         self, http: Endpoint, sender: _Sender, message_id: str, text: str
     ) -> _Failure | None:
-        while not (self._lease.held() and sender in self._wanted()):
+        while not (self._may_post() and sender in self._wanted()):
             await asyncio.sleep(_POLL_S)
         hook = sender.hook
         time = datetime.fromtimestamp(int(self._node.now()), UTC)
@@ -267,11 +285,3 @@ def retry_after_s(header: str, now: float) -> float:
         )
     except (ValueError, OverflowError):
         return 0.0
-
-
-def _book(operator: str, hook: Webhook) -> str:
-    return _digest(operator, hook.url, hook.format)
-
-
-def _digest(*parts: str) -> str:
-    return hashlib.sha256(msgspec.json.encode(parts)).hexdigest()[:16]

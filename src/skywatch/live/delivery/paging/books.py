@@ -1,6 +1,7 @@
 """What each webhook's address has been told, saved so that a successor need not guess."""
 
 import asyncio
+import hashlib
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from typing import Final, Literal, TypeAlias
@@ -8,6 +9,7 @@ from typing import Final, Literal, TypeAlias
 import msgspec
 
 from skywatch.base.packing import pack, unpack
+from skywatch.cluster.registry import Webhook
 from skywatch.live.delivery.paging.pages import Page
 from skywatch.storage.log import Conflict, Ledger, Trimmed
 
@@ -25,6 +27,15 @@ class Line(msgspec.Struct, frozen=True):
 
 
 _Change: TypeAlias = tuple[str, str, Line | None]  # an address, a page's id, and None to drop it
+
+
+def book_of(operator: str, hook: Webhook) -> str:
+    return digest(operator, hook.url, hook.format)
+
+
+def digest(*parts: str) -> str:
+    """An address often holds a secret, so it is named by one of these."""
+    return hashlib.sha256(msgspec.json.encode(parts)).hexdigest()[:16]
 
 
 class Books:
@@ -57,6 +68,12 @@ class Books:
                     await self._save()
                 except Conflict:
                     await self.read()
+
+    async def until_ended(self, address: str) -> None:
+        await self.read()
+        while any(line.accepted != "end" for line in self.of(address).values()):
+            await asyncio.sleep(0.2)
+            await self.read()
 
     async def drop_all_but(self, addresses: Collection[str]) -> None:
         for address in self._books.keys() - addresses:

@@ -1,0 +1,39 @@
+"""The dispatcher's side of its poster. A cluster that has no webhook runs none."""
+
+import asyncio
+
+import msgspec
+
+from skywatch.cluster.health import POSTER
+from skywatch.cluster.node import Node
+from skywatch.live.delivery.poster import ASKED_EVERY_S, Greeting
+from skywatch.live.delivery.watcher_link import Processes
+from skywatch.live.delivery.webhooks import Failing, show
+
+HUNG_S = 60.0
+"""One that takes longer to answer is replaced. Its first answer may have to wait for storage."""
+
+
+class Posters(Processes):
+    """A standby keeps one that has connected and read the registry, so that no page waits."""
+
+    def __init__(self, node: Node) -> None:
+        greeting = Greeting(str(node.config.folder), node.config.encode(), node.name)
+        super().__init__(node.facts, POSTER, msgspec.json.encode(greeting))
+        self._registry = node.registry
+
+    def is_wanted(self) -> bool:
+        return any(each.webhooks for each in self._registry.operators.values())
+
+    async def post(self, node: Node) -> None:
+        """One poster's time on duty."""
+        while not self.is_wanted():
+            await asyncio.sleep(ASKED_EVERY_S)
+        try:
+            async with self.next() as ask:
+                while True:
+                    async with asyncio.timeout(HUNG_S):
+                        show(node, msgspec.json.decode(await ask(b""), type=Failing))
+                    await asyncio.sleep(ASKED_EVERY_S)
+        finally:
+            show(node, {})
