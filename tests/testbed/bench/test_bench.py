@@ -53,6 +53,7 @@ def test_a_small_world_reports_its_fault_and_its_data_centres(tmp_path):
     assert (resumed["count"], resumed["missing"]) == (9, 0)
     assert report["fault"]["meanwhile"]["verdict_wait_s"]["max"] > 1.5
     assert report["wrong"]["verdicts_out_of_order"] == 0
+    assert report["wrong"]["of_all_aircraft_no_verdict"] == 0
     assert len(report["gbit_s_between_datacenters"]) == 6
     repair = report["where_the_time_went"]["repair"]
     assert repair["over_after_s"]["streams behind"]["of"] == 9
@@ -63,7 +64,7 @@ def check_no_worker_outlives_sigterm(cluster, out):
     arguments = ["bench", *SMALL, "--set=duration_s=3600", "--dir", cluster, "--out", out]
     with subprocess.Popen([sys.executable, "-m", "skywatch", *arguments]) as bench:
         try:
-            wait_until(lambda: len(list(out.glob("*.part"))) == 4)
+            wait_until(lambda: len(list(out.glob("*.part"))) == 7)
             workers = psutil.Process(bench.pid).children(recursive=True)
         finally:
             bench.terminate()

@@ -2,10 +2,12 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from skywatch.client.events import Event
 from skywatch.testbed.bench import clients
+from skywatch.testbed.bench.everyone import miscounted
 from skywatch.testbed.bench.plan import LINGER_S, LONGEST_BACKLOG_S
 from skywatch.testbed.bench.report import false_incidents, wrong_incidents
 from tests.testbed.bench.test_waits import columns
@@ -17,6 +19,19 @@ TRUE_ALERT = "00000a", "true", "confirmed"
 def wrong(hours, *alerts):
     told = columns("aircraft incident confidence", TRUE_ALERT, *alerts)
     return [*wrong_incidents(false_incidents(SENT, told, hours)).values()]
+
+
+def test_any_message_with_no_verdict_or_with_more_than_its_sendings_is_wrong():
+    once, to_two, twice, repeated, too_often, missing, unheard = range(7)
+    sent = np.array([once, to_two, twice, *[repeated, too_often] * 2, missing, unheard])
+    verdicts = columns(
+        "key seq issued",
+        *[(once, 1, 1.0), (to_two, 2, 1.0), (twice, 3, 1.0), (to_two, 2, 1.0), (twice, 0, 9.0)],
+        *[(repeated, seq, 2.0) for seq in (4, 5)],
+        *[(too_often, seq, 3.0) for seq in (6, 7, 8)],
+    )
+    found = miscounted(sent, np.arange(unheard), verdicts)
+    assert [each.tolist() for each in found] == [[missing], [twice, too_often]]
 
 
 def test_a_spoofed_aircrafts_incident_is_not_wrong():

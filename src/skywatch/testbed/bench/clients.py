@@ -12,12 +12,14 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from skywatch.base.errors import SkywatchError
 from skywatch.client import Client
 from skywatch.client.events import Event
 from skywatch.cluster import edits
 from skywatch.cluster.access import connect
-from skywatch.cluster.config import Config
+from skywatch.cluster.config import Config, Role
 from skywatch.cluster.registry import Change, Registry
+from skywatch.cluster.supervision.control import read_status
 from skywatch.offline.files.writer import table_writer
 from skywatch.testbed.bench.faults import Harm
 from skywatch.testbed.bench.plan import LATE, LINGER_S, LONGEST_BACKLOG_S, Part, Plan, frame_keys
@@ -42,9 +44,11 @@ _DECODE: Final = msgspec.json.Decoder(list[_Verdict]).decode
 _VERDICTS = pa.schema(
     {
         "key": pa.uint64(),
-        **dict.fromkeys(("operator", "aircraft", "seq", "revision"), pa.int64()),
+        "operator": pa.int16(),
+        **dict.fromkeys(("aircraft", "seq", "revision"), pa.int32()),
         **dict.fromkeys(("arrived", "issued"), pa.float64()),
         "verdict": pa.string(),
+        "is_noted": pa.bool_(),  # timed, or part of an incident
     }
 )
 _ALERTS = pa.schema(
@@ -76,25 +80,19 @@ class _Notes:
         self._verdicts: list[tuple[int, float, _Verdict]] = []
         self.alerts: list[dict[str, object]] = []
         self.statuses: list[dict[str, object]] = []
-        self._last_busy = 0.0  # when a stream last brought verdicts, or said that some were missing
+        self.last_busy = 0.0  # when verdicts last came, or some were known to be still to come
 
     def done_at(self, end: float) -> float:
         """When to stop listening to a load with this end. A verdict in a backlog is not lost."""
         least = end + LINGER_S
-        return min(max(least, self._last_busy + DEADLINE_S), least + LONGEST_BACKLOG_S)
+        return min(max(least, self.last_busy + DEADLINE_S), least + LONGEST_BACKLOG_S)
 
     def hear_verdicts(self, operator: int, event: Event) -> None:
         now = time.time()
         if event.kind in ("verdicts", "late") or (event.kind == "status" and event.data["delayed"]):
-            self._last_busy = now
+            self.last_busy = now
         if event.kind in ("verdicts", "late"):
-            self._verdicts += [
-                (operator, now, verdict)
-                for verdict in _DECODE(event.raw)
-                if verdict.incident
-                or verdict.verdict == "suspect"
-                or int(verdict.aircraft, 16) % self._one_in == 0
-            ]
+            self._verdicts += [(operator, now, verdict) for verdict in _DECODE(event.raw)]
         elif event.kind == "status" and operator % 8 == 0:
             self.statuses.append(event.data | {"arrived": now})
 
@@ -111,7 +109,10 @@ class _Notes:
             for operator, arrived, v in held
         ]
         if rows:
-            write(pa.table([keys, *zip(*rows, strict=True)], schema=_VERDICTS))
+            columns = [*zip(*rows, strict=True)]
+            noted = np.array([bool(v.incident) or v.verdict == "suspect" for _, _, v in held])
+            noted |= np.array(columns[1]) % self._one_in == 0
+            write(pa.table([keys, *columns, noted], schema=_VERDICTS))
 
 
 class Stream(NamedTuple):
@@ -197,7 +198,9 @@ async def run_clients(
             for listener in listeners:
                 listener.note_trouble("away")
             await asyncio.sleep(plan.harmed[1] - time.time())
+        asking = asyncio.create_task(_note_backlogs(plan, config, notes, streams))
         await listen_until(lambda: notes.done_at(plan.end))
+        asking.cancel()
         notes.flush(write)
     plan.write("alerts", name, pa.Table.from_pylist(notes.alerts, _ALERTS))
     plan.write("statuses", name, pa.Table.from_pylist(notes.statuses, _STATUSES))
@@ -207,6 +210,17 @@ async def run_clients(
             for stream, listener in zip(streams, listeners, strict=True)
         ]
         plan.write("resumes", name, pa.Table.from_pylist(resumes, _RESUMES))
+
+
+async def _note_backlogs(plan: Plan, config: Config, notes: _Notes, streams: list[Stream]) -> None:
+    """A backlog of second copies brings no verdicts, so only `status` shows it."""
+    while any(stream.is_timed for stream in streams):
+        await asyncio.sleep(DEADLINE_S / 2)
+        if time.time() > plan.end:
+            with contextlib.suppress(SkywatchError):
+                nodes = (await asyncio.to_thread(read_status, config)).nodes
+                if any(n.role == Role.INGEST and n.is_running and n.problems for n in nodes):
+                    notes.last_busy = time.time() + DEADLINE_S  # an answer may take as long
 
 
 async def _tokens(config: Config, operators: set[int]) -> dict[int, str]:

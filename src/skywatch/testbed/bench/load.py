@@ -27,6 +27,9 @@ _SQUITTERS: Final = np.isin(np.arange(256), [*range(17 << 3, 18 << 3), 18 << 3])
 _COPIES = pa.schema(
     {"key": pa.uint64(), "written": pa.float64(), "machines": pa.uint64(), "count": pa.int64()}
 )
+_MESSAGES = pa.schema({"key": pa.uint64(), "second": pa.int32()})
+_HEARD = pa.schema({"heard": pa.bool_()})  # a row for each of those, by this part's receivers
+_UNSENT = pa.schema({"key": pa.uint64()})  # heard while a feeder had no connection
 _SECONDS = pa.schema(
     {
         **dict.fromkeys(("until", "late_p99_s", "late_max_s", "cpu_s"), pa.float64()),
@@ -62,7 +65,10 @@ def run_load(plan: Plan, config: Config, feeders: Feeders) -> None:
     with ExitStack() as stack:
         copies = stack.enter_context(table_writer(plan.path("copies", name), _COPIES))
         seconds = stack.enter_context(table_writer(plan.path("seconds", name), _SECONDS))
+        heard = stack.enter_context(table_writer(plan.path("heard", name), _HEARD))
+        unsent = stack.enter_context(table_writer(plan.path("unsent", name), _UNSENT))
         if first := name == "0":
+            every = stack.enter_context(table_writer(plan.path("messages", 0), _MESSAGES))
             schema = _sent(plan, np.zeros(0, MESSAGE)).schema
             sent = stack.enter_context(table_writer(plan.path("sent", 0), schema))
         bit_of: list[int] = []
@@ -80,8 +86,15 @@ def run_load(plan: Plan, config: Config, feeders: Feeders) -> None:
             copies(_copies(fed, noted, np.array([*bit_of, 0], np.uint64), counted))
             by_shard = np.bincount(shard_of(aircraft, layout.shards), None, layout.shards)
             seconds(_second(fed, by_shard, -cpu_s + (cpu_s := time.process_time()), counted))
+            heard(pa.table([messages["copies"] > 0], schema=_HEARD))
+            lost = fed.second.frames["data"][fed.connection < 0]
+            lost = lost[_SQUITTERS[lost[:, 0]] & _POSITION_TYPES[lost[:, 4]]]
+            unsent(pa.table([np.unique(frame_keys(lost))], schema=_UNSENT))
             if first:
                 sent(_sent(plan, messages))
+                keys = message_keys(messages["head"], messages["body"])
+                seconds_in = (messages["time"] - plan.start).astype(np.int32)
+                every(pa.table([keys, seconds_in], schema=_MESSAGES))
             if plan.end < min(fed.second.until, plan.start + plan.scenario.duration_s):
                 break
 

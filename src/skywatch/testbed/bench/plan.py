@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import math
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -23,7 +24,7 @@ TIMED_MESSAGES: Final = 500_000
 """About this many are followed from transmission to verdict: all those of some of the aircraft."""
 LINGER_S: Final = DRAIN_S + 5.0
 """How long clients go on listening after the last message, at least."""
-LONGEST_BACKLOG_S: Final = 300.0
+LONGEST_BACKLOG_S: Final = 900.0
 """And how much longer they wait for a cluster that is still behind."""
 
 LATE: Final = 0
@@ -90,14 +91,16 @@ class Plan:
         with table_writer(self.path(table, part), rows.schema) as write:
             write(rows)
 
-    def read(self, table: str) -> dict[str, Array]:
-        """Every part of a table, as columns."""
-        paths = sorted(self.folder.glob(f"{table}-*.parquet"))
-        if not paths:
-            raise InputError(
-                f"{self.folder} holds no {table} table; gather every part's files there"
-            )
-        whole = pa.concat_tables(map(pq.read_table, paths))
+    def parts(self, table: str) -> list[Path]:
+        if paths := sorted(self.folder.glob(f"{table}-*.parquet")):
+            return paths
+        raise InputError(f"{self.folder} holds no {table} table; gather every part's files there")
+
+    def read(self, table: str, *columns: str, **only: object) -> dict[str, Array]:
+        """Every part of a table: these columns or all, in the rows that have these values."""
+        filters = [(name, "=", value) for name, value in only.items()] or None
+        read = partial(pq.read_table, columns=[*columns] or None, filters=filters)
+        whole = pa.concat_tables(map(read, self.parts(table)))
         return {name: whole[name].to_numpy() for name in whole.column_names}
 
 

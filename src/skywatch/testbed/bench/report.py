@@ -15,8 +15,9 @@ from skywatch.testbed.bench.cost import (
     crossings_by_role,
     traffic,
 )
+from skywatch.testbed.bench.everyone import check_everyone, steps
 from skywatch.testbed.bench.meter import EVERY_S, PERIOD_S
-from skywatch.testbed.bench.plan import LATE, Plan
+from skywatch.testbed.bench.plan import Plan
 from skywatch.testbed.bench.recovery import recovery
 from skywatch.testbed.bench.spreads import DEADLINE_S, Figures, alerting, share, spread, within
 from skywatch.testbed.bench.timing import where_the_time_went
@@ -37,8 +38,8 @@ class Failure(NamedTuple):
 
 
 def figures(plan: Plan, failure: Failure | None = None) -> Figures:
-    sent, verdicts, alerts = map(plan.read, ("sent", "verdicts", "alerts"))
-    copies = plan.read("copies")
+    sent, copies, alerts = map(plan.read, ("sent", "copies", "alerts"))
+    verdicts = plan.read("verdicts", is_noted=True)
     waits = verdict_waits(sent, copies, verdicts)
     attacks = attack_waits(sent, copies, verdicts, alerts)
     plan.write("attacks", 0, pa.table(attacks._asdict()))
@@ -54,6 +55,7 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
     detection = _detection(sent, waits, measured, alerts)
     detection |= false_incidents(sent, alerts, float(honest_hours))
     last_verdict = float(verdicts["arrived"].max(initial=plan.end))
+    everyone = check_everyone(plan, is_whole=failure is None)
     result = {
         "onset_to_alert_s": alerting(attacks.wait_s),
         "load": (load := _load(plan)),
@@ -76,7 +78,7 @@ def figures(plan: Plan, failure: Failure | None = None) -> Figures:
         "lag_s": spread(statuses["lag_s"][told]),
         "last_verdict_after_end_s": round(last_verdict - plan.end, 1),
         "detection": detection,
-        "wrong": _wrong(waits, stranded, verdicts, alerts) | wrong_incidents(detection),
+        "wrong": _wrong(waits, stranded, alerts) | everyone | wrong_incidents(detection),
         "cost": cost(plan, usage),
         "bytes_a_reception": traffic(plan, load["receptions_per_s"]),
         "where_the_time_went": where_the_time_went(plan, waits, owed),
@@ -180,27 +182,18 @@ def wrong_incidents(found: Figures) -> Figures:
     }
 
 
-def _wrong(waits: Waits, stranded: Array, verdicts: Columns, alerts: Columns) -> Figures:
+def _wrong(waits: Waits, stranded: Array, alerts: Columns) -> Figures:
     """Each count should be 0."""
-    first = (verdicts["revision"] == 0) & (verdicts["seq"] != LATE)
-    streams = (verdicts["operator"] << 24 | verdicts["aircraft"])[first]
     gross = waits.sent["error_m"] >= GROSS_M
     opened = alerts["state"] == "opened"
     openings = list(zip(alerts["operator"][opened], alerts["incident"][opened], strict=True))
     return {
         "messages_with_no_verdict": int((np.isinf(waits.wait_s) & ~stranded).sum()),
         "messages_judged_twice": int(waits.twice.sum()),
-        "verdicts_out_of_order": int((_steps(streams, verdicts["seq"][first]) <= 0).sum()),
         "gross_spoofs_clean": int((gross & (waits.verdict == "clean")).sum()),
-        "alert_seq_breaks": int((_steps(alerts["operator"], alerts["seq"]) != 1).sum()),
+        "alert_seq_breaks": int((steps(alerts["operator"], alerts["seq"]) != 1).sum()),
         "incidents_opened_twice": len(openings) - len(set(openings)),
     }
-
-
-def _steps(streams: Array, numbers: Array) -> Array:
-    """The differences between each stream's successive numbers."""
-    order = np.argsort(streams, kind="stable")
-    return np.asarray(np.diff(numbers[order])[np.diff(streams[order]) == 0])
 
 
 def _periods(
