@@ -1,4 +1,7 @@
-"""Deals tests to pytest-xdist's workers: in groups that share a fixture, the longest first."""
+"""Deals tests to pytest-xdist's workers: in groups that share a fixture, the longest first.
+
+With `SKYWATCH_SKIP_NOTHING`, as in CI, a test that lacks a program or a right fails.
+"""
 
 import json
 import os
@@ -12,6 +15,25 @@ os.environ.setdefault("SKYWATCH_TRIAL", "1")  # so that `serve` runs on any file
 
 DURATIONS = Path(__file__).with_name("durations.json")
 """Seconds for each slow group. `python -m tests.run --store-durations` writes it."""
+
+
+_EXCUSES = (
+    *("once is enough", "this sample has no marks", "this schedule does not try it"),
+    "the real data set",  # which may not be kept in the repository
+    # Nobody can install these.
+    *("this kernel", "this machine", "this processor", "loop devices", "/dev/net/tun"),
+)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    report = yield
+    is_skipped = report.skipped and not hasattr(report, "wasxfail")
+    if is_skipped and "SKYWATCH_SKIP_NOTHING" in os.environ:
+        *_, reason = report.longrepr
+        if not any(excuse in reason for excuse in _EXCUSES):
+            report.outcome, report.longrepr = "failed", f"This test may not be skipped. {reason}"
+    return report
 
 
 def group_of(test):

@@ -122,3 +122,5 @@ The late levels of seeds 2166 and 2076 came from the zeros, which [no longer ris
 What is left is [a step that nobody has seen yet](unseen-step-passes-for-proof.md).
 
 Tests: tests/core/intake/test_long_queues.py, tests/core/learning/radios/test_zeros.py, and tests/core/engine/test_starved_feeders.py.
+
+A test of half-pace feeders was kept as an expected failure, since 262 times were over 10 s late. An independent review showed that all were lawful `arrived` ones. It now asks that no `sent` time is that late, and passes.

@@ -17,7 +17,10 @@ _UNSURE = {
 
 def each_promise():
     """Parametrizes `promise`. Those that do not always hold are reported, and fail nothing."""
-    marks = {name: pytest.mark.xfail(reason=reason) for name, reason in _UNSURE.items()}
+    marks = {
+        name: pytest.mark.xfail(reason=reason, raises=AssertionError)
+        for name, reason in _UNSURE.items()
+    }
     promises = [pytest.param(name, marks=marks.get(name, ())) for name in PROMISES]
     return pytest.mark.parametrize("promise", promises)
 

@@ -163,7 +163,7 @@ def test_one_feeder_cannot_end_a_fall_between_two_statuses():
     assert since == pytest.approx(20, abs=0.5) and np.isnan(until)
 
 
-@pytest.mark.xfail(reason="shared-address-is-degraded", strict=True)
+@pytest.mark.xfail(reason="shared-address-is-degraded", strict=True, raises=AssertionError)
 def test_a_poor_transponder_with_the_address_of_one_since_unheard_is_no_fall():
     assert not len(spells(flying(11, 0, 20), flying(15, 20, 40, range(3, 13), lat=54)))
 

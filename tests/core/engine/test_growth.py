@@ -100,7 +100,7 @@ def test_with_no_growth_to_see_two_clocks_convict_2_km_only_from_proven_sites(pr
     assert [each.confidence for each in stage.incidents] == ["unconfirmed"] * incidents
 
 
-OVERSHOT = pytest.mark.xfail(reason="error-under-680-m", strict=True)
+OVERSHOT = pytest.mark.xfail(reason="error-under-680-m", strict=True, raises=AssertionError)
 
 
 @pytest.mark.parametrize("seed", [10, pytest.param(4, marks=OVERSHOT)])

@@ -307,7 +307,7 @@ def test_a_step_back_from_an_unsteady_feed_gets_a_late_verdict_that_decides_noth
     assert len(first(verdicts)) == 20 and not stage.incidents
 
 
-@pytest.mark.xfail(reason="separate-delays-are-late", strict=True)
+@pytest.mark.xfail(reason="separate-delays-are-late", strict=True, raises=AssertionError)
 def test_a_new_well_heard_crowd_whose_copies_are_delayed_separately_numbers_all_but_1_in_1000():
     sizes = {"receivers": 30, "aircraft": 60, "duration_s": 40, "other_frames": 1}
     world = World(replace(SCENARIOS["honest"], **sizes))

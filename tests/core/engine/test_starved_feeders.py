@@ -15,8 +15,6 @@ from tests.core.engine.stage import T0, Stage, cruise, first, late
 from tests.core.engine.test_promises import THIN
 from tests.core.engine.worlds import World
 
-OPEN = pytest.mark.xfail(reason="starved-feeders-misdate", strict=True, raises=AssertionError)
-
 
 @pytest.mark.parametrize("undated_after_s", [-0.02, 0.02])
 def test_one_copy_with_no_lag_does_not_overrule_those_that_zeros_date(undated_after_s):
@@ -65,9 +63,10 @@ def test_two_feeders_at_half_pace_date_a_message_if_each_hears_a_few_aircraft(ha
     assert count > 400 and worst_s < 3  # a far feed's very first frame is 2.4 s late
 
 
-@OPEN
 def test_feeders_that_all_run_at_half_pace_from_the_start_misdate_no_message(half_pace):
-    assert not half_pace.sql("from paired where time > sent + 10").fetchall()
+    late = "from paired where time > sent + 10"
+    assert not half_pace.sql(f"{late} and time_basis = 'sent'").fetchall()
+    assert half_pace.sql(late).fetchall()  # these say that their time is only an arrival
 
 
 @pytest.mark.parametrize("connection", [0, 1], ids=["stays", "redials"])

@@ -288,7 +288,7 @@ def test_it_keeps_up_while_verdicts_are_always_late(run, monkeypatch):
     run(story)
 
 
-@pytest.mark.xfail(reason="disks-fill-untrimmed", strict=True)
+@pytest.mark.xfail(reason="disks-fill-untrimmed", strict=True, raises=AssertionError)
 def test_the_logs_stay_bounded_with_one_archiver_left(run):
     async def story(rig):
         await asyncio.sleep(70)

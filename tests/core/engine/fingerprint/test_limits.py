@@ -102,7 +102,7 @@ def test_the_few_aircraft_that_are_slow_to_be_alerted_are_never_clean(seed):
     assert len(unalerted) <= 2
 
 
-MISSED = pytest.mark.xfail(reason="spoofs-missed", strict=True)
+MISSED = pytest.mark.xfail(reason="spoofs-missed", strict=True, raises=AssertionError)
 
 
 @pytest.mark.parametrize("seed", [pytest.param(1, marks=MISSED), 2, 3])
@@ -129,7 +129,7 @@ def mirrored_across_a_strip(seed, shadow_db):
     return result.of(*victims)
 
 
-@pytest.mark.xfail(reason="far-image-is-clean", strict=True)
+@pytest.mark.xfail(reason="far-image-is-clean", strict=True, raises=AssertionError)
 def test_a_tenth_of_honest_messages_are_clean_in_a_strip_with_deep_shadows():
     result, honest, _ = strip_of_mirrors(2005, 4)
     verdicts = result.of(*honest)
@@ -182,7 +182,14 @@ def test_but_they_alert_most_spoofs_that_enter_200_km_out(flush_s):
 
 
 @pytest.mark.parametrize(
-    "flush_s", [0, pytest.param(0.3, marks=pytest.mark.xfail(reason="flicker-missed", strict=True))]
+    "flush_s",
+    [
+        0,
+        pytest.param(
+            0.3,
+            marks=pytest.mark.xfail(reason="flicker-missed", strict=True, raises=AssertionError),
+        ),
+    ],
 )
 def test_every_well_heard_spoof_of_one_second_in_four_is_alerted(flush_s):
     for seed in 1, 2, 3:

@@ -57,7 +57,9 @@ def test_nor_does_one_whose_first_second_of_traffic_happens_to_fit():
     assert len(np.concatenate(mistimed_in_a_hundred_districts(9659))) < 20
 
 
-STILL_DOES = pytest.mark.xfail(reason="late-district-believes-offset", strict=True)
+STILL_DOES = pytest.mark.xfail(
+    reason="late-district-believes-offset", strict=True, raises=AssertionError
+)
 
 
 @pytest.mark.parametrize("seed", [40, pytest.param(9653, marks=STILL_DOES)])

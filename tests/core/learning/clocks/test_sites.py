@@ -133,7 +133,9 @@ def test_two_forgers_do_not_unseat_a_site_that_rests_on_them():
     assert not upheaval(5142, "step", 60).unproven
 
 
-UNSEATED = pytest.mark.xfail(reason="forgers-unseat-a-neighbour", strict=True)
+UNSEATED = pytest.mark.xfail(
+    reason="forgers-unseat-a-neighbour", strict=True, raises=AssertionError
+)
 
 
 @pytest.mark.parametrize("seed", [402, 411, 417, 450, pytest.param(665, marks=UNSEATED)])

@@ -5,7 +5,7 @@ import pytest
 
 from tests.support import skies as h
 
-UNSEATS = pytest.mark.xfail(reason="early-spoof-unseats-sites", strict=True)
+UNSEATS = pytest.mark.xfail(reason="early-spoof-unseats-sites", strict=True, raises=AssertionError)
 
 
 def early_spoof(centre, offset_km, honest=8, early=5, half_km=40, seed=1):
