@@ -3,8 +3,10 @@
 from typing import Any, Final, Generic, TypeVar
 
 import msgspec
+from zstandard import FRAME_HEADER
 
 from skywatch.base import edition
+from skywatch.base.compression import compress, decompress
 from skywatch.base.packing import pack, unpack
 from skywatch.formats.alerts import Delivery, EventNews, Jam, Notice
 from skywatch.formats.coverage import GapNotice
@@ -75,10 +77,16 @@ class Step(msgspec.Struct, Generic[_State], frozen=True):
 
 
 def encode_step(step: Step[Any]) -> bytes:
-    """The last release passes over the fields that it does not know."""
-    return pack({4: FORMAT, 3: "alerts/4"}.get(edition.in_force, "alerts/3"), step)
+    """The last release passes over the fields that it does not know.
+
+    A step shrinks to a tenth, and an attack's alerts would wait for a megabyte to cross long links.
+    """
+    if edition.in_force >= 4:
+        return compress(pack(FORMAT, step))
+    return pack({3: "alerts/4"}.get(edition.in_force, "alerts/3"), step)
 
 
 def decode_step(data: bytes, kind: type[Step[Any]] = Step[msgspec.Raw]) -> Step[Any]:
     """The state is left undecoded, unless `kind` gives its type."""
-    return unpack(FORMAT, data, kind, _EARLIER_FORMATS)
+    is_squeezed = data[: len(FRAME_HEADER)] == FRAME_HEADER
+    return unpack(FORMAT, decompress(data) if is_squeezed else data, kind, _EARLIER_FORMATS)

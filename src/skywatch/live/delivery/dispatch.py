@@ -50,6 +50,9 @@ class Dispatcher(msgspec.Struct):
     warnings: Warnings = msgspec.field(default_factory=Warnings)
     thinned: float = 0.0  # when old spells were last dropped
 
+    def copy(self) -> "Dispatcher":
+        return msgspec.msgpack.decode(msgspec.msgpack.encode(self), type=Dispatcher)
+
     def number_above(self, floor: int) -> None:
         self.floor = self.areas.floor = floor
 

@@ -1,4 +1,4 @@
-"""The dispatcher node. A standby keeps no state: the alert log holds all that a tenure needs."""
+"""The dispatcher node. A standby follows the alert log, which holds all that a tenure needs."""
 
 import asyncio
 import contextlib
@@ -7,12 +7,15 @@ from collections.abc import Awaitable, Callable
 from skywatch.cluster.logs import ALERTS, INTERFERENCE, INTERFERENCE_DAYS, PAGES, WEBHOOKS
 from skywatch.cluster.node import Node
 from skywatch.live.delivery.poster_link import Posters
+from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.tenure import Tenure
 from skywatch.live.delivery.watcher_link import Hosts, Processes
 from skywatch.live.delivery.webhooks import post_all
 from skywatch.storage.log import Duty
 
 MAX_LAG_S = 2.0
+CAUGHT_UP_STEPS = 20
+"""A standby is ready with no more than these to read. A busy dispatcher saves ten a second."""
 
 
 async def run(node: Node) -> None:
@@ -33,14 +36,24 @@ async def serve(
     # A new one has no leader at first.
     ledgers = WEBHOOKS, PAGES, INTERFERENCE, INTERFERENCE_DAYS
     await asyncio.gather(*map(node.store.ledger, ledgers))
-    duty = Duty(node.store.bus, log, node.group.index(node.spec), hands_back=node.hands_back)
+    alerts = await SavedAlerts.load(log)
+    duty: Duty = Duty(
+        node.store.bus,
+        log,
+        node.group.index(node.spec),
+        lambda: alerts.number >= (duty.rival_last or 0) - CAUGHT_UP_STEPS,
+        hands_back=node.hands_back,
+    )
     tenure: Tenure | None = None
     node.ready(
         lambda: "behind the shards" if tenure and node.now() - tenure.issued > MAX_LAG_S else None
     )
-    while True:
-        tenure, node.facts["duty"] = None, "standby"
-        await hosts.prepare()
-        async with duty.tenure() as writer:
-            tenure, node.facts["duty"] = Tenure(node, hosts), "active"
-            await tenure.run(log, writer, lambda: post(node))
+    async with asyncio.TaskGroup() as group:
+        group.create_task(alerts.follow())
+        while True:
+            tenure, node.facts["duty"] = None, "standby"
+            await hosts.prepare()
+            async with duty.tenure() as writer:
+                tenure, node.facts["duty"] = Tenure(node, hosts), "active"
+                node.log.info("took over", entry=writer.last)
+                await tenure.run(alerts, writer, lambda: post(node))

@@ -35,10 +35,15 @@ def subject(log: str) -> str:
     return f"excerpts.{log}"
 
 
+def arrivals_subject(log: str) -> str:
+    """A new writer names its machine here."""
+    return f"writer.{log}"
+
+
 class Publisher:
     def __init__(self, bus: Bus, log: str, last: int, machine: str) -> None:
         """The first tick added will be the one after entry `last`."""
-        self._bus, self._subject, self._machine = bus, subject(log), machine
+        self._bus, self._log, self._machine = bus, log, machine
         self._ticks: deque[SavedTick] = deque()
         self._last, self._room = last, KEEP_BYTES
         self._watermark: Watermark | None = None
@@ -63,7 +68,9 @@ class Publisher:
         moved.set()
 
     async def run(self) -> None:
-        async with self._bus.subscribe(self._subject) as inbox, asyncio.TaskGroup() as answering:
+        bus = self._bus
+        async with bus.subscribe(subject(self._log)) as inbox, asyncio.TaskGroup() as answering:
+            await bus.publish(arrivals_subject(self._log), self._machine.encode())
             async for message in inbox:
                 answering.create_task(self._reply(message))
 

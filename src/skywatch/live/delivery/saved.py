@@ -46,11 +46,11 @@ class Counts(NamedTuple):
 class SavedAlerts:
     """Never ahead of the log, but it may be behind. `catch_up` ends that doubt."""
 
-    def __init__(self, log: Log, number: int, state: Dispatcher, time: float) -> None:
-        self.log, self.number = log, number
-        self.state = state
-        self.time = time  # of the newest step
-        self.watched: Watched | None = None
+    def __init__(
+        self, log: Log, number: int, state: Dispatcher, step: DispatcherStep | None
+    ) -> None:
+        self.log, self.number, self.state = log, number, state
+        self.step = step  # the newest
         self._recent: dict[str, deque[Delivery]] = defaultdict(lambda: deque(maxlen=RECENT_ALERTS))
         self.events = SavedNotices(self, state.areas.seqs, lambda s: (s.notices, s.notice_seqs))
         self.gaps = SavedNotices(self, state.gaps.seqs, lambda s: (s.gaps, s.gap_seqs))
@@ -63,10 +63,15 @@ class SavedAlerts:
     @classmethod
     async def load(cls, log: Log) -> Self:
         number = await log.last_hint()
-        state, step = await recover(log, number)
-        alerts = cls(log, number, state, step.time if step else 0.0)
-        alerts.watched = step.watched if step else None
-        return alerts
+        return cls(log, number, *await recover(log, number))
+
+    @property
+    def time(self) -> float:
+        return self.step.time if self.step else 0.0
+
+    @property
+    def watched(self) -> Watched | None:
+        return self.step.watched if self.step else None
 
     async def follow(self) -> None:
         async for entry in self.log.follow(self.number + 1):
@@ -78,14 +83,16 @@ class SavedAlerts:
             for delivery in step.deliveries:
                 for operator in delivery.seqs:
                     self._recent[operator].append(delivery)
-            self.number, self.time, self.watched = entry.number, step.time, step.watched
+            self.number, self.step = entry.number, step
             grown, self.grown = self.grown, asyncio.Event()
             grown.set()
 
     async def catch_up(self) -> None:
         """Return once everything that was saved before the call is known here."""
-        last = await self.log.last()
-        while self.number < last:
+        await self.reach(await self.log.last())
+
+    async def reach(self, number: int) -> None:
+        while self.number < number:
             await self.grown.wait()
 
     def last_seq(self, operator: str) -> int:

@@ -5,13 +5,14 @@ import contextlib
 import itertools
 from collections.abc import AsyncGenerator, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, Final, NamedTuple
 
 from skywatch.base.packing import pack
 from skywatch.formats.tick import decode_tick
 from skywatch.live.delivery.answers import FORMAT, Answer, decode_answer
 from skywatch.live.delivery.excerpts import Excerpt, Query
-from skywatch.live.delivery.publisher import HOLD_S, subject
+from skywatch.live.delivery.publisher import HOLD_S, arrivals_subject, subject
 from skywatch.storage.log import Entry, Store
 from skywatch.storage.log.hedging import first_answer
 from skywatch.storage.log.reader import Ration
@@ -49,16 +50,29 @@ class ShardReader:
         `far` paces what is read of the log's replicas in other data centres.
         """
         while query.after >= self._only_in_log:
+            ways = partial(self._insist, query), self._await_successor
+            answer = await first_answer((way() for way in ways), self._probe_s)
+            assert answer
+            self._machine = answer.machine
+            self._only_in_log = max(self._only_in_log, answer.only_in_log)
+            if answer.excerpt:
+                return answer.excerpt
+        return await self._read_log(query, far)
+
+    @property
+    def _probe_s(self) -> float:
+        return _PROBE_S + self._store.bus.round_trip_s
+
+    async def _insist(self, query: Query) -> Answer | None:
+        while True:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_ANSWER_S):
-                    probe_s = _PROBE_S + self._store.bus.round_trip_s
-                    answer = await first_answer(self._attempts(query), probe_s)
-                assert answer
-                self._machine = answer.machine
-                self._only_in_log = max(self._only_in_log, answer.only_in_log)
-                if answer.excerpt:
-                    return answer.excerpt
-        return await self._read_log(query, far)
+                    return await first_answer(self._attempts(query), self._probe_s)
+
+    async def _await_successor(self) -> Answer:
+        """A new writer has missed the query, and the next probe may be half a second away."""
+        async with self._store.bus.subscribe(arrivals_subject(self._log)) as arrivals:
+            return Answer((await anext(arrivals)).data.decode(), None)
 
     def _attempts(self, query: Query) -> Iterator[Coroutine[Any, Any, Answer | None]]:
         """A slow answer is never asked for twice, which would make it slower.

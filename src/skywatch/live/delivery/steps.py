@@ -1,5 +1,6 @@
 """Rebuilds the dispatcher's state from the steps of the alert log."""
 
+import asyncio
 from typing import Any, Final, TypeAlias
 
 from msgspec.structs import replace
@@ -45,6 +46,7 @@ async def recover(log: Log, last: int) -> tuple[Dispatcher, DispatcherStep | Non
     state, step = Dispatcher(), None
     if last:
         async for entry in log.read(max(last - last % CHECKPOINT_STEPS, 1), last):
+            await asyncio.sleep(0)  # a shard's new writer does this beside its first ticks
             step = decode_step(entry.data, DispatcherStep)
             if step.state is None:
                 advance(state, step)

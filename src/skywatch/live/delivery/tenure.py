@@ -26,10 +26,11 @@ from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.delivery.reading import POSITION_STEP_S, Reading
 from skywatch.live.delivery.region_cells import RegionCells
 from skywatch.live.delivery.regions import Regions
+from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.side_jobs import SideJobs
 from skywatch.live.delivery.watcher import Report
 from skywatch.live.delivery.watcher_link import Hosts, WatcherLink, opens_incidents
-from skywatch.storage.log import Log, Writer
+from skywatch.storage.log import Writer
 
 MAX_UNSAVED = 2000
 """Reading pauses while this many deliveries wait for the log."""
@@ -55,16 +56,20 @@ class Tenure:
         """When the newest tick that has been read was issued."""
         return self._reading.issued if self._reading else 0.0
 
-    async def run(self, log: Log, writer: Writer, page: Callable[[], Awaitable[None]]) -> None:
+    async def run(
+        self, alerts: SavedAlerts, writer: Writer, page: Callable[[], Awaitable[None]]
+    ) -> None:
+        """The caller keeps `alerts` following the log."""
         node, jobs = self._node, self._jobs
         with writer.working():
-            state, step = await steps.recover(log, writer.last)
+            await alerts.reach(writer.last)
+            state, step = alerts.state.copy(), alerts.step
         state.number_above(node.registry.seq_floor)
-        position = step.position if step else Position(0, [0] * node.layout.shard_counts[0])
-        time = step.time if step else 0.0
+        start = Position(0, [0] * node.layout.shard_counts[0])
+        position, time = deepcopy(step.position) if step else start, alerts.time
         earlier = [max(number - round(UNSAVED_S / TICK_S), 0) for number in position.numbers]
         first = Watched(Position(position.generation, earlier), time - UNSAVED_S, time, time)
-        self._alerting = Alerting(state, (step and step.watched) or first)
+        self._alerting = Alerting(state, alerts.watched or first)
         self._reading = reading = Reading(node, position, self._wait, self._take)
         self._watcher = WatcherLink(node, self._alerting, reading, jobs, self._take_report)
         async with asyncio.TaskGroup() as group:

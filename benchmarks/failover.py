@@ -1,0 +1,200 @@
+"""How long alerts and verdicts wait while leaders change: `python -m benchmarks.failover --help`.
+
+Six machines in three distant data centres, as in the fault rig, so it needs root and five cores.
+Spoofs begin all the time, so there is an alert to time in every tick or two.
+"""
+
+import contextlib
+import io
+import itertools
+import json
+import os
+import shutil
+import signal
+import time
+from dataclasses import replace
+from pathlib import Path
+
+import click
+import numpy as np
+import psutil
+import zstandard
+
+from skywatch.testbed.bench.faults import MEASURING_S, ration
+from skywatch.testbed.simulator.live import Route
+from tests.faults import rig
+from tests.faults.datacenters import Geography, SpreadFleet
+from tests.faults.habits import Crowd
+from tests.faults.network import and_back
+
+WORLD = replace(
+    rig.WORLDS["small"],
+    receivers=100,
+    aircraft=500,
+    attacks_per_minute=150,
+    attack_s=8,
+    jamming=None,
+)
+LATE_S = 5.0
+
+
+class ThreeShards(SpreadFleet):
+    """Each data centre has a writer, so most shards outlive any one dispatcher."""
+
+    def _init(self, *arguments):
+        super()._init(*arguments, "--shards", 3)
+
+
+class Stage:
+    def __init__(self, fleet):
+        self.fleet, self.marks = fleet, []
+
+    def mark(self, what):
+        """What follows is timed under this name."""
+        self.marks.append((time.time(), what))
+        click.echo(f"{time.time():.2f} {what}")
+
+    def on_duty(self, role):
+        return self.fleet.active(role)[0]["machine"]
+
+    @contextlib.contextmanager
+    def cutting(self, datacenter):
+        inside, outside = self.fleet.within(datacenter), self.fleet.outside(datacenter)
+        for machine in inside:
+            self.fleet.ask_last(machine)
+        with self.fleet.dropping(and_back([*itertools.product(inside, outside)])):
+            self.mark(f"{datacenter} is cut off")
+            yield
+
+    def restart(self, machine):
+        supervisor = self.fleet.ask_last(machine)
+        self.mark(f"{machine} restarts")
+        began = time.time()
+        supervisor.stop()
+        click.echo(f"  it stopped in {time.time() - began:.1f} s")
+        supervisor.launch()
+        time.sleep(30)
+
+    def starve(self, machine, share, period_s, seconds):
+        """All of its processes run for that share of each period."""
+        root = psutil.Process(self.fleet.ask_last(machine).process.pid)
+        pids, until = [each.pid for each in root.children(recursive=True)], time.time() + seconds
+        self.mark(f"{machine} has {share:.0%} of each {period_s} s")
+        while time.time() < until:
+            for number, part in ((signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)):
+                for pid in pids:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, number)
+                time.sleep(part * period_s)
+
+    def settle(self):
+        self.mark("repair")
+        self.fleet.wait_ready()
+
+
+def cut_dispatcher(stage):
+    with stage.cutting(stage.fleet.datacenter_of(stage.on_duty("dispatcher"))):
+        time.sleep(12)
+
+
+def cut_middle(stage):
+    with stage.cutting("dc2"):
+        time.sleep(30)
+
+
+def restart_dispatcher(stage):
+    stage.restart(stage.on_duty("dispatcher"))
+
+
+def restart_in_cut(stage):
+    with stage.cutting("dc2"):
+        time.sleep(30)
+        storing = [node["machine"] for node in stage.fleet.nodes(role="storage")]
+        stage.restart(next(each for each in storing if each in stage.fleet.outside("dc2")))
+
+
+def starve_dispatcher(stage):
+    stage.starve(stage.on_duty("dispatcher"), 0.3, 0.6, 20)
+
+
+def ration_server(stage):
+    """It alone, to half of the processor time that it has just needed."""
+    node = stage.fleet.nodes(role="storage", machine=stage.fleet.within("dc2")[0])[0]
+    stage.fleet.ask_last(node["machine"])
+    stage.marks.append((time.time() + MEASURING_S, f"the server on {node['machine']} has half"))
+    click.echo("  it needed {:.2f} cores, and had {:.2f}".format(*ration([node["pid"]], 2, 20)))
+
+
+def starve_writer(stage):
+    stage.starve(stage.on_duty("scorer"), 0.3, 0.6, 20)
+
+
+FAULTS = {
+    each.__name__.replace("_", "-"): each
+    for each in (
+        cut_dispatcher,
+        cut_middle,
+        restart_dispatcher,
+        restart_in_cut,
+        starve_dispatcher,
+        starve_writer,
+        ration_server,
+    )
+}
+
+
+def received(folder, kind):
+    """When each came, and what it holds, for the clients that stay with their gateways."""
+    for path in folder.glob(f"{kind}-*.steady.jsonl.zst"):
+        with zstandard.open(path) as file:
+            for row in map(json.loads, io.BufferedReader(file)):
+                yield row["received"], row["data"]
+
+
+def report(folder, marks):
+    """An alert's own wait runs from its tick, and so leaves out the shard's failover."""
+    told = sorted(received(folder, "alerts"), key=lambda each: -each[0])
+    firsts = {(each["incident"], each["state"]): (at, each) for at, each in told}  # some join later
+    alerts = [(at, each) for at, each in firsts.values() if each["state"] != "updated"]
+    verdicts = [(at, v) for at, each in received(folder, "verdicts") for v in each]
+    waits = {
+        "alert, from its tick": [(each["issued"], at) for at, each in alerts],
+        "alert, from sending": [(e["time"], at) for at, e in alerts if e["state"] == "opened"],
+        "verdict": [(each["time"], at) for at, each in verdicts if not each["revision"]],
+    }
+    for (since, what), (until, _) in itertools.pairwise(marks):
+        click.echo(f"{since:.2f} {what}")
+        for name, pairs in waits.items():
+            began, came = np.array(pairs).T
+            own = (came > since) & (came <= until)
+            if len(waits_s := (came - began)[own]):
+                typical, p99, worst = np.percentile(waits_s, [50, 99, 100])
+                late = f"{np.mean(waits_s > LATE_S):.1%} of {len(waits_s)} late"
+                when = f"at {came[own][waits_s.argmax()] - since:.1f} s"
+                click.echo(f"  {name:21} {typical:.2f}; {p99:.2f}; {worst:.2f} {when}; {late}")
+
+
+@click.command()
+@click.argument("faults", nargs=-1, type=click.Choice([*FAULTS]), required=True)
+@click.option("--out", type=click.Path(path_type=Path, resolve_path=True), required=True)
+@click.option("--seed", default=0)
+@click.option("--machines", default=6, help="Those beyond six only compute.")
+def main(faults, out, seed, machines):
+    """Prints the typical wait, the slowest 1% and the longest, in seconds, for each fault."""
+    shutil.rmtree(out, ignore_errors=True)
+    inputs = rig.write_inputs(out, world := replace(WORLD, seed=seed))
+    with ThreeShards.up(out / "cluster", *inputs, Geography(machines)) as fleet:
+        stage = Stage(fleet)
+        with rig.load(out, world, fleet, Crowd(route=Route.TWICE)):
+            time.sleep(rig.QUIET_S)
+            stage.mark("no fault")
+            time.sleep(5)
+            for name in faults:
+                FAULTS[name](stage)
+                stage.settle()
+            stage.mark("end")
+    report(out, stage.marks)
+
+
+if __name__ == "__main__":
+    main()

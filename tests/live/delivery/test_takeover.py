@@ -1,0 +1,123 @@
+"""How long alerts wait when the middle of three data centres is cut off, in simulated time."""
+
+import asyncio
+from itertools import count
+
+import pytest
+from msgspec.structs import replace
+
+from skywatch.cluster.access import StoredRegistry
+from skywatch.cluster.logs import ALERTS, REGISTRY, shard_log
+from skywatch.formats.steps import decode_step
+from skywatch.live.delivery import node as dispatcher
+from skywatch.live.delivery import steps
+from skywatch.live.delivery.excerpts import Query
+from skywatch.live.delivery.saved import SavedAlerts
+from skywatch.live.delivery.shards import ShardReader
+from skywatch.live.delivery.watcher_link import NAMING_S
+from skywatch.storage.log.duty import BEAT_S
+from tests.live.delivery.hosts import InProcess
+from tests.live.delivery.outcomes import WEST, change, outcome
+from tests.live.delivery.stage import Script, Stage, clock
+from tests.live.gateway.rig import Shard, founding, make_layout, make_node, make_tick
+from tests.storage.log import fake
+from tests.storage.log.fake import FakeBus, now, simulate
+
+TRIP_S = fake.ROUND_TRIPS_S["ac"]
+NOTICED_S = 0.6  # by the probes, that a data centre has fallen silent
+TICK_S = 0.2
+
+
+@pytest.fixture(autouse=True)
+def no_loss(monkeypatch):
+    monkeypatch.setattr(fake, "LOSS", 0.0)
+
+
+async def score(store, ticks):
+    shard = Shard(store, await (await store.log(shard_log(0, 0))).take_over())
+    async with asyncio.TaskGroup() as group:
+        group.create_task(shard.publisher.run())
+        for number in ticks:
+            opened = change(number, "opened", WEST, began=int(clock()), issued=clock())
+            await shard.commit(make_tick(outcome((), [opened], issued=clock())))
+            await asyncio.sleep(TICK_S - now() % TICK_S + 1e-6)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_standby_reads_no_step_again_and_saves_within_five_round_trips(monkeypatch, seed):
+    """Those prove the lanes led, fence them, read the shard, save, and reach a gateway."""
+    layout, cut_at, waits_s, loads = make_layout(1), 8 + seed * BEAT_S / 10, {}, []
+    layout = replace(layout, nodes=[layout.node(f"dispatcher-{machine}") for machine in "bac"])
+
+    async def dispatch(store):
+        await dispatcher.serve(await make_node(store, layout, clock), InProcess())
+
+    async def listen(store):
+        async for entry in (await store.log(ALERTS)).follow(1):
+            for each in decode_step(entry.data).deliveries:
+                waits_s.setdefault(each.alert.incident, clock() - each.alert.issued)
+
+    async def scenario(world):
+        registry = StoredRegistry(await world.store("a").ledger(REGISTRY))
+        await registry.edit(lambda _: founding(layout))
+        world.spawn("c", lambda store: score(store, count(1)))
+        world.spawn("c", listen)
+        nodes = {machine: world.spawn(machine, dispatch) for machine in "abc"}
+        await asyncio.sleep(cut_at - now())
+        nodes["b"].store.place_leaders(ALERTS)
+        for lane in "ab":
+            world.streams[shard_log(0, 0), lane].leader = "c"
+        for name in waits_s:
+            waits_s[name] = 0.0
+        before, loads[:] = len(waits_s), []
+        world.isolate("b")
+        await asyncio.sleep(4)
+        return len(waits_s) - before
+
+    def decode(data, *kind):
+        loads.append(now())
+        return decode_step(data, *kind)
+
+    has_noticed = property(lambda _: NOTICED_S < now() - cut_at < 2)
+    monkeypatch.setattr(FakeBus, "has_just_lost_a_datacenter", has_noticed)
+    monkeypatch.setattr(steps, "decode_step", decode)
+    assert simulate(scenario, seed, spread=True) >= 4 / TICK_S - 2
+    assert not loads
+    assert NOTICED_S < max(waits_s.values()) < NOTICED_S + BEAT_S + TICK_S + 5 * TRIP_S + NAMING_S
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_shards_new_writer_is_read_without_waiting_for_a_probe(seed):
+    async def scenario(world):
+        reader = ShardReader(store := world.store("a"), shard_log(0, 0), "b")
+        log = await store.log(shard_log(0, 0))
+        shard = Shard(world.store("c"), await log.take_over())
+        await shard.commit(make_tick(outcome(issued=clock())))
+        reading = asyncio.create_task(reader.read(Query(0)))
+        await asyncio.sleep(1 + seed / 20)
+        began, publishing = now(), asyncio.create_task(shard.publisher.run())
+        shard.publisher.idle(make_tick(outcome(issued=clock())).progress)
+        assert (await reading).last == 1
+        publishing.cancel()
+        return now() - began
+
+    assert simulate(scenario, seed, spread=True) < 1.5 * TRIP_S + 0.02
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_following_the_log_gives_the_state_that_its_checkpoints_hold(monkeypatch, seed):
+    """A standby never loads one again, so nothing would mend a difference."""
+
+    async def scenario(world):
+        stage = await Stage.set(world, Script.drawn(seed))
+        alerts = await SavedAlerts.load(log := await stage.store.log(ALERTS))
+        following = asyncio.create_task(alerts.follow())
+        while now() < 170:
+            await alerts.grown.wait()
+            state, number = alerts.state.copy(), alerts.number
+            assert state == (await steps.recover(log, number))[0].copy()
+        following.cancel()
+        return number
+
+    monkeypatch.setattr(steps, "CHECKPOINT_STEPS", 4)
+    assert simulate(scenario, seed) > 50
