@@ -16,6 +16,7 @@ from skywatch.cluster.registry import Registry
 from skywatch.cluster.supervision import host
 from skywatch.cluster.supervision.disk import DiskWatch
 from skywatch.cluster.supervision.hearsay import ask_for_layout
+from skywatch.cluster.supervision.peers import MACHINE_TIMEOUT_S
 from skywatch.cluster.supervision.supervisor import Supervisor
 from skywatch.cluster.supervision.survey import Survey
 from tests.live.ingest.rig import until
@@ -97,3 +98,29 @@ def test_a_machine_that_was_unfit_rests_unless_it_is_restarted(is_restarted, tmp
 
     monkeypatch.setattr("skywatch.cluster.supervision.survey.uptime", now)
     assert simulate(scenario, 0) == pytest.approx(0 if is_restarted else 3600, abs=61)
+
+
+@pytest.mark.parametrize(("silent", "waits"), [("m3 m4", False), ("m3 m4 m5", True)])
+def test_a_start_waits_for_silent_machines_only_if_they_could_hide_a_layout(
+    tmp_path, silent, waits
+):
+    layout = plan([Machine(f"m{n}", f"10.0.0.{n}", 7400, f"dc{n % 3}") for n in range(6)], 100)
+    newer = with_shards(layout, 2)
+
+    async def ask_machine(machine, *_):
+        if machine.name in silent:
+            return await asyncio.sleep(MACHINE_TIMEOUT_S)
+        return await (
+            asyncio.sleep(0.3, newer) if machine.name == "m2" else asyncio.sleep(0, layout)
+        )
+
+    async def scenario(_world):
+        config = Config(folder=tmp_path, layout=layout, machine="m0", password="p")
+        supervisor = Supervisor(config, restart=True)
+        await ask_for_layout(
+            Survey(supervisor, SimpleNamespace(ask_machine=ask_machine), None, None)
+        )
+        assert supervisor.config.layout == newer
+        return now()
+
+    assert (simulate(scenario, 0) >= MACHINE_TIMEOUT_S) == waits

@@ -1,6 +1,7 @@
 """The node that checks and mends the replicas on its machine, and tells if that is unfit."""
 
 import asyncio
+import signal
 from collections.abc import Callable
 from typing import Final
 
@@ -12,6 +13,7 @@ from skywatch.cluster.config import AUTHORITY_KEY, Config, NodeSpec
 from skywatch.cluster.health import UNFIT
 from skywatch.cluster.node import Node
 from skywatch.cluster.right_of_way import RightOfWay
+from skywatch.cluster.supervision.processes import LEAVE
 from skywatch.storage.log import Store
 from skywatch.storage.log.jetstream.distances import slow_links
 from skywatch.storage.log.server.disk import Disk
@@ -38,7 +40,7 @@ async def open_registry(store: Store, config: Config, spec: NodeSpec) -> StoredR
 async def run(node: Node) -> None:
     disk = Disk(node.config.folder / node.config.data)
     if keeper := _keeper_of(node.store, node.config, node.machine, node.way):
-        disk, slowness, work = keeper.disk, keeper.slowness, keeper.run()
+        disk, slowness, work = keeper.disk, keeper.slowness, _keep_until_leaving(keeper)
     else:
         node.store.links.is_prober = True
         slowness = Slowness(node.store, node.machine, disk.folder, lambda: False)
@@ -49,6 +51,16 @@ async def run(node: Node) -> None:
 
     node.ready()
     await asyncio.gather(work, _show_links(node), _show_ailment(node, find))
+
+
+async def _keep_until_leaving(keeper: Keeper) -> None:
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(keeper.run())
+        leaving = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(LEAVE, leaving.set)
+        await leaving.wait()
+        await keeper.leave()
+        signal.raise_signal(signal.SIGTERM)
 
 
 def ailment(is_full: bool, is_half_dead: bool, slow_part: str | None) -> str | None:

@@ -63,3 +63,14 @@ async def test_servers_that_are_just_back_hurry_only_if_none_knows_of_a_leader(
     links = SimpleNamespace(all=back, round_trip_s=0.0)
     assert await elections._vacancies(None, links, "a") == hurried
     assert await elections._vacancies(None, links, "b") == {}
+
+
+@pytest.mark.parametrize(("present", "hurried"), [("ab", {}), ("abc", {"lane": 7})])
+async def test_no_election_is_hurried_until_it_could_be_won(monkeypatch, present, hurried):
+    async def joined(_client, name):
+        return {"lane": RaftState(name, 5, "FOLLOWER", 7, 7, 100)}
+
+    monkeypatch.setattr(elections, "_joined", joined)
+    well = {n: SimpleNamespace(server=n, linked=True, steady=True, unlinked=0) for n in present}
+    links = SimpleNamespace(all=well, round_trip_s=0.0)
+    assert await elections._vacancies(None, links, "a") == hurried

@@ -7,11 +7,22 @@ import pytest
 
 from skywatch.storage.log import Store
 from skywatch.storage.log.server import slowness
-from skywatch.storage.log.server.slowness import SLOW_LOOKS, WELL_LOOKS, Delays, Judge
+from skywatch.storage.log.server.slowness import LOOK_S, SLOW_S, WELL_LOOKS, Delays, Judge
 from skywatch.testbed.storage.waiting import background
 from tests.storage.log.fake import now, simulate
 
 QUICK, SLOW = Delays(0.001, 0.002, 0.004), Delays(disk=0.4)
+SLOW_LOOKS = round(SLOW_S / LOOK_S)
+
+
+def watcher(world, machine, folder, computing="", server=None):
+    """Machines a to c store. Its own `server` answers as that function does."""
+    servers = {name: SimpleNamespace(ask=server, client=None) for name in "abc" * bool(server)}
+    names = "abc" + computing
+    links = SimpleNamespace(slow=frozenset(), all=servers, domains={m: m for m in names})
+    links.access = SimpleNamespace(computing=dict.fromkeys(computing), home_of=lambda m: m)
+    store = SimpleNamespace(bus=world.store("a").bus, links=links)
+    return slowness.Slowness(store, machine, folder, lambda: bool(server))
 
 
 def causes(looks, others=(QUICK, QUICK)):
@@ -30,6 +41,19 @@ def test_a_machine_that_is_slow_now_and_then_does_not_flap():
     assert set(causes([SLOW] * 5 + [SLOW, *[QUICK] * 9] * 10)[5:]) == {"disk"}
 
 
+def test_a_machine_that_is_stalled_in_bursts_is_slow_but_one_pause_is_not():
+    def is_slow_after(looks):
+        judge = Judge()
+        for own, taken_s in looks:
+            judge.look(own, (QUICK, QUICK), taken_s)
+        return bool(judge.cause)
+
+    stalled, well = (Delays(processor=0.3), 1.3), (QUICK, LOOK_S)
+    assert is_slow_after([stalled, well] * 4)
+    assert is_slow_after([stalled, well, well] * 6)
+    assert not is_slow_after([(Delays(processor=20), 60), stalled, well])
+
+
 def test_a_link_that_is_slow_only_under_load_is_tried_ever_more_seldom():
     judge, found = Judge(), []
     for _ in range(1000):
@@ -39,15 +63,17 @@ def test_a_link_that_is_slow_only_under_load_is_tried_ever_more_seldom():
     assert spells[:4] == [2, 4, 8, 8]
 
 
-def test_a_look_takes_little_longer_on_a_machine_that_wakes_late(monkeypatch):
+def test_a_look_takes_little_longer_on_a_machine_that_wakes_late(monkeypatch, tmp_path):
     sleep = asyncio.sleep
 
-    async def scenario(_world):
+    async def scenario(world):
+        own = watcher(world, "a", tmp_path)
         with monkeypatch.context() as patch:
+            patch.setattr(slowness.Slowness, "_disk_s", lambda *_: 0.0)
             patch.setattr(asyncio, "sleep", lambda seconds: sleep(seconds + 0.2))
             patch.setattr(slowness.time, "process_time", lambda: 0.0)
             began = now()
-            assert await slowness._woken_late_s(6) == pytest.approx(0.2, abs=0.01)
+            assert (await own._look(closely=True)).processor == pytest.approx(0.2, abs=0.01)
             assert now() - began < slowness.LOOK_S + 0.35
 
     simulate(scenario, 0)
@@ -57,14 +83,8 @@ def test_a_look_takes_little_longer_on_a_machine_that_wakes_late(monkeypatch):
 def test_an_idle_machine_is_cleared_if_all_are_woken_late_alike(tmp_path, monkeypatch, seed):
     sleep, draw = asyncio.sleep, random.Random(seed)
 
-    def watcher(world, machine):
-        links = SimpleNamespace(slow=frozenset(), all={}, domains={m: m for m in "abc"})
-        links.access = SimpleNamespace(computing={})
-        store = SimpleNamespace(bus=world.store(machine).bus, links=links)
-        return slowness.Slowness(store, machine, tmp_path, lambda: False)
-
     async def scenario(world):
-        watchers = [watcher(world, machine) for machine in "abc"]
+        watchers = [watcher(world, machine, tmp_path) for machine in "abc"]
         for _ in range(SLOW_LOOKS):
             watchers[0].judge.look(SLOW, (QUICK, QUICK))
         async with background(*(each.watch() for each in watchers)), asyncio.timeout(120):
@@ -93,10 +113,7 @@ def test_a_machine_is_slow_if_its_host_alone_takes_much_of_its_time(
 
     async def watch(world, machine, watchers):
         asyncio.current_task().set_name(machine)
-        links = SimpleNamespace(slow=frozenset(), all={}, domains={m: m for m in "abc"})
-        links.access = SimpleNamespace(computing={})
-        store = SimpleNamespace(bus=world.store(machine).bus, links=links)
-        watchers[machine] = slowness.Slowness(store, machine, tmp_path, lambda: False)
+        watchers[machine] = watcher(world, machine, tmp_path)
         await watchers[machine].watch()
 
     async def scenario(world):
@@ -109,6 +126,38 @@ def test_a_machine_is_slow_if_its_host_alone_takes_much_of_its_time(
     monkeypatch.setattr(slowness, "_ticks", ticks)
     monkeypatch.setattr(slowness.time, "process_time", lambda: 0.0)
     simulate(scenario, 0)
+
+
+@pytest.mark.parametrize(
+    ("answers_s", "slow_already", "found"),
+    [
+        ((0.06, 0.002, 0.002), "", "a"),
+        ((0.06, 0.002, 0.002), "d", "ad"),
+        ((0.06, 0.05, 0.04), "", ""),
+        ((None, 0.002, 0.002), "", ""),
+    ],
+)
+def test_a_server_that_answers_late_is_slow_whatever_the_machines_that_compute_are(
+    tmp_path, monkeypatch, answers_s, slow_already, found
+):
+    """Its keeper is woken on time. One that never answers is dead, which is another matter."""
+
+    def server(answer_s):
+        return lambda *_: asyncio.sleep(answer_s or 0.1, [b""] * bool(answer_s))
+
+    async def scenario(world):
+        servers = dict(zip("abc", map(server, answers_s), strict=True))
+        watchers = [watcher(world, m, tmp_path, "d", servers.get(m)) for m in "abcd"]
+        for _ in range(SLOW_LOOKS * len(slow_already)):
+            watchers[-1].judge.look(SLOW, (QUICK, QUICK))
+        async with background(*(each.watch() for each in watchers)):
+            await asyncio.sleep(4)
+        return watchers[1]._store.links.slow
+
+    monkeypatch.setattr(slowness.time, "process_time", lambda: 0.0)
+    monkeypatch.setattr(slowness.Slowness, "_disk_s", lambda *_: 0.0)
+    monkeypatch.setattr(slowness.Slowness, "_stolen_s", lambda *_: 0.0)
+    assert simulate(scenario, 0) == {*found}
 
 
 @pytest.mark.parametrize("others", [(), (SLOW, SLOW)])

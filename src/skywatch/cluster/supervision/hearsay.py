@@ -12,7 +12,8 @@ from typing import Final
 import structlog
 
 from skywatch.base.private import sync
-from skywatch.cluster.config import LODGERS, Config, Layout
+from skywatch.base.spreading import majority
+from skywatch.cluster.config import LODGERS, Config, Layout, Machine
 from skywatch.cluster.supervision.peers import MACHINE_TIMEOUT_S
 from skywatch.cluster.supervision.survey import Survey
 from skywatch.cluster.supervision.timekeeper import EVERY_S
@@ -22,6 +23,7 @@ from skywatch.storage.log.server.files import peer_id
 LISTEN_S: Final = EVERY_S + 2 * MACHINE_TIMEOUT_S
 """In so long every machine asks each server for its clock, even if another is silent."""
 _POLL_S: Final = 0.25
+_STRAGGLERS_S: Final = 0.3  # for the rest of the answers; storage may have no majority meanwhile
 
 _log = structlog.get_logger()
 
@@ -39,9 +41,19 @@ async def ask_for_layout(survey: Survey) -> None:
     config = survey.supervisor.config
     if config.machine and not config.own_machine.lodges_with and _is_in_one_place(config.layout):
         await asyncio.sleep(LISTEN_S)
-    asking = (survey.peers.ask_machine(m, "/layout", Layout) for m in config.other_machines)
-    for layout in await asyncio.gather(*asking):
-        survey.hear(layout)
+    unheard = {*config.layout.servers} - {config.machine}
+
+    async def ask(machine: Machine) -> None:
+        if layout := await survey.peers.ask_machine(machine, "/layout", Layout):
+            survey.hear(layout)
+            unheard.discard(machine.name)
+            # Every change was saved by a majority of a lane's replicas, so one of them has spoken.
+            if len(unheard) < majority(config.layout.replicas) and not limit.when():
+                limit.reschedule(asyncio.get_running_loop().time() + _STRAGGLERS_S)
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(None) as limit:
+            await asyncio.gather(*map(ask, config.other_machines))
     adopt_heard(survey)
     survey.supervisor.layout_version = survey.supervisor.config.layout.version
 

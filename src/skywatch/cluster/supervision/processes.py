@@ -24,6 +24,8 @@ INGEST_GRACE_S: Final = 105.0
 """Longer than an ingest node's own limits on its stop, and under the service unit's 150 s."""
 SCORER_GRACE_S: Final = 45.0
 """Longer than a writer stays for a standby with another engine."""
+LEAVE: Final = signal.SIGUSR1
+"""Stops a keeper once others lead in its server's place."""
 LONGEST_RESTART_WAIT_S: Final = 5.0
 LOG_FILE_BYTES: Final = 20_000_000
 TOGETHER_S: Final = 0.03
@@ -175,6 +177,7 @@ class Child:
         self._launches, self._rank = launches, rank_of(node)
         graces = {Role.INGEST: INGEST_GRACE_S, Role.SCORER: SCORER_GRACE_S}
         self._grace_s = graces.get(node.role, STOP_GRACE_S)
+        self._stop_signal = signal.SIGTERM
         self._restarts = restarts
         self._changed = changed
         self._asked = asyncio.Event()
@@ -196,7 +199,8 @@ class Child:
             return psutil.Process(self.pid).name() if self.pid else None
         return None
 
-    async def stop(self) -> None:
+    async def stop(self, number: signal.Signals = signal.SIGTERM) -> None:
+        self._stop_signal = number
         self._task.cancel()
         await asyncio.wait([self._task])
 
@@ -224,7 +228,7 @@ class Child:
         try:
             return await asyncio.shield(ended)
         finally:
-            await _stop(pid, ended, self._grace_s)
+            await _stop(pid, ended, self._stop_signal, self._grace_s)
             self._set_pid(None)
 
     async def _wait(self, pid: int, output: asyncio.StreamReader) -> int:
@@ -246,8 +250,8 @@ def _reap_group(leader: int) -> None:
             os.waitpid(-leader, 0)
 
 
-async def _stop(pid: int, ended: asyncio.Task[int], grace_s: float) -> None:
-    for signals in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
+async def _stop(pid: int, ended: asyncio.Task[int], first: signal.Signals, grace_s: float) -> None:
+    for signals in ((first, signal.SIGCONT), (signal.SIGKILL,)):
         for number in () if ended.done() else signals:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from signal import SIGTERM
 
 import structlog
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from skywatch.cluster.ownership import holds_files
 from skywatch.cluster.planning.certificates import key_id_in
 from skywatch.cluster.planning.folders import forget_first_registry
 from skywatch.cluster.supervision.control import record_pids
-from skywatch.cluster.supervision.processes import Child, Launches
+from skywatch.cluster.supervision.processes import LEAVE, Child, Launches
 from skywatch.cluster.upgrading import write_as
 from skywatch.storage.log.server.custody import Custody
 from skywatch.storage.log.server.disk import Disk
@@ -158,13 +159,13 @@ class Supervisor:
         self._start(name)
 
     async def stop(self) -> None:
-        """Storage goes last, with its keeper, so that the others can save what they hold."""
+        """Storage goes last, after its keeper, so that the others can save what they hold."""
+        is_a_server = self.config.machine in self.config.layout.servers  # `up` stops them all
         last = {Role.KEEPER: 1, Role.STORAGE: 2}
         turns = {node.name: last.get(node.role, 0) for node in self.config.layout.nodes}
-        for turn in range(3):
+        for turn, number in enumerate((SIGTERM, LEAVE if is_a_server else SIGTERM, SIGTERM)):
             group = [c for c in self.children.values() if turns.get(c.name, 0) == turn]
-            await asyncio.gather(*(child.stop() for child in group), *self._retiring)
-        is_a_server = self.config.machine in self.config.layout.servers  # `up` stops them all
+            await asyncio.gather(*(child.stop(number) for child in group), *self._retiring)
         among_others = access_of(self.config) if is_a_server else None
         await asyncio.gather(*(custody.end(among_others) for custody in self._custodies.values()))
 

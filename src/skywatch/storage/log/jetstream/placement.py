@@ -19,7 +19,7 @@ from skywatch.base.spreading import majority
 from skywatch.storage.log.bus import Bus
 from skywatch.storage.log.jetstream.groups import Group
 from skywatch.storage.log.jetstream.keepers import COPYING, ask_keeper, is_fit_to_lead
-from skywatch.storage.log.jetstream.lanes import call
+from skywatch.storage.log.jetstream.lanes import NatsLane, call
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.lane import Lane
 from skywatch.storage.log.writer import Writer
@@ -106,7 +106,8 @@ class Placer:
             if len(groups) < len(lanes):
                 continue
             if all(map(self._has_a_bare_majority, groups)):
-                is_placed = await self._bring_near(writer, lanes, groups)
+                could_elect = all(map(self._could_elect, groups))
+                is_placed = could_elect and await self._bring_near(writer, lanes, groups)
             elif await self._awaits_a_copy(groups):
                 is_placed = False
             else:
@@ -144,6 +145,11 @@ class Placer:
         elif all(map(self._is_rested, lanes)):
             self._change_to(writer, lanes[-1])
         return not move
+
+    def _could_elect(self, group: Group) -> bool:
+        """If not, its leader had better stay: it resumes as soon as one more replica is back."""
+        away = [m for m in group.members if m in self._links.all and not self._links.all[m].linked]
+        return len(group.members) - len(away) >= majority(len(group.members))
 
     def _has_a_bare_majority(self, group: Group) -> bool:
         spread = filter(self._is_in_a_datacenter, group.behind)
@@ -191,7 +197,7 @@ class Placer:
         return group._replace(current=group.current + [m for m in group.behind if m in coming])
 
     async def _move(self, writer: Writer, lane: Lane, source: str, target: str) -> None:
-        if not await self._can_lead(lane, source, target):
+        if not await _can_lead(self._links, self._bus, lane, source, target):
             return
         if (await lane.tail()).record.epoch > writer.epoch:
             writer.fenced = True  # an idle writer would not find out, and undo its heir's moves
@@ -201,13 +207,36 @@ class Placer:
         await hand_over(self._links, lane.name, target)
         lane.leader = target
 
-    async def _can_lead(self, lane: Lane, source: str, target: str) -> bool:
-        """A replica counts as current while it still copies records, but would refuse to lead."""
-        steady = {name for name, link in self._links.all.items() if link.steady}
-        if target not in steady or source not in steady | self._links.slow:
-            return False
-        if not await is_fit_to_lead(self._bus, target, lane.name):
-            return False
-        head = await lane.fetch(source, None, 1)
-        await asyncio.sleep(_SECOND_LOOK_S)
-        return bool(head and await lane.fetch(target, head[0][0], 1))
+
+async def abdicate(links: Links, bus: Bus, machine: str, leaders: Mapping[str, str | None]) -> bool:
+    """Give up one lane of each log that this machine leads. Returns whether any had an heir.
+
+    The nearest takes it. In the same data centre, that keeps the writer's placing.
+    """
+
+    async def give_up(name: str) -> bool:
+        log, lane = name.partition("_")[0], NatsLane(links, name)
+        twins = {leader for other, leader in leaders.items() if other.startswith(f"{log}_")}
+        group = await group_of(links, name)
+        well = links.all.keys() - links.slow
+        heirs = well & {*group.current} if group and group.leader == machine else set()
+        for heir in sorted(heirs, key=lambda m: (m in twins, links.all[m].distance_s, m)):
+            if await _can_lead(links, bus, lane, machine, heir):
+                await hand_over(links, name, heir)
+                return True
+        return False
+
+    led = {name.partition("_")[0]: name for name, leader in leaders.items() if leader == machine}
+    return any(await asyncio.gather(*map(give_up, led.values())))
+
+
+async def _can_lead(links: Links, bus: Bus, lane: Lane, source: str, target: str) -> bool:
+    """A replica counts as current while it still copies records, but would refuse to lead."""
+    steady = {name for name, link in links.all.items() if link.steady}
+    if target not in steady or source not in steady | links.slow:
+        return False
+    if not await is_fit_to_lead(bus, target, lane.name):
+        return False
+    head = await lane.fetch(source, None, 1)
+    await asyncio.sleep(_SECOND_LOOK_S)
+    return head == [] or bool(head and await lane.fetch(target, head[0][0], 1))

@@ -16,6 +16,7 @@ from typing import Final
 from nats.aio.client import Client
 
 from skywatch.base.rhythm import sleep_in_step
+from skywatch.base.spreading import majority
 from skywatch.storage.log.access import SYSTEM, Server
 from skywatch.storage.log.jetstream.connection import BROKEN, connection
 from skywatch.storage.log.jetstream.links import Links
@@ -106,7 +107,9 @@ async def _vacancies(client: Client, links: Links, machine: str) -> dict[str, in
         first = min((n for n in aware if is_leaderless or links.all[n].steady), default=None)
         # Replicas that are all empty would vote for the empty candidate, and never stand.
         begun = any(member.pindex for member in members.values())
-        if len(members) > 1 and begun and not led and first == machine:
+        # Campaigns that cannot succeed would lengthen the pause before the one that can.
+        can_elect = len(members) >= majority(min(member.size for member in members.values()))
+        if can_elect and begun and not led and first == machine:
             vacant[group] = max(member.term for member in members.values())
     return vacant
 

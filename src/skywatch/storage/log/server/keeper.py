@@ -25,10 +25,17 @@ from skywatch.storage.log.jetstream.groups import Group
 from skywatch.storage.log.jetstream.health import lane_groups
 from skywatch.storage.log.jetstream.keepers import COPYING, KEEPER_SUBJECT, is_fit_to_lead
 from skywatch.storage.log.jetstream.lanes import DAMAGE_SUBJECT, NatsLane
-from skywatch.storage.log.jetstream.placement import group_of, hand_over
-from skywatch.storage.log.jetstream.system import NUDGE, Extent, ask_server, extents, raft_states
+from skywatch.storage.log.jetstream.placement import abdicate, group_of, hand_over
+from skywatch.storage.log.jetstream.system import (
+    NUDGE,
+    Extent,
+    ask_server,
+    extents,
+    groups_held,
+    raft_states,
+)
 from skywatch.storage.log.server.candidacy import Candidacy
-from skywatch.storage.log.server.disk import Disk
+from skywatch.storage.log.server.disk import META, Disk
 from skywatch.storage.log.server.scrub import (
     Pace,
     begins_well,
@@ -48,6 +55,9 @@ _SCRUB_BYTES_PER_S: Final = 10 << 20
 _SCRUB_EVERY_S: Final = 24 * 3600
 _LANES_AT_ONCE: Final = 8  # proving that one is damaged is mostly waiting
 _LOOK_S: Final = 1.0
+_LEAVING_S: Final = 3.0  # well within the time that a supervisor gives a node to stop
+_ELECTION_S: Final = 0.3  # of an heir, which may need this server's vote
+_META_STEPDOWN: Final = "$JS.API.META.LEADER.STEPDOWN"
 _AGAIN_EVERY: Final = 40  # looks, or 10 s
 _RETURNING_S: Final = 120.0
 _BUSY_BYTES: Final = 16 << 10
@@ -84,7 +94,7 @@ class Keeper:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.slowness.watch())
             tasks.create_task(self.look_for_holes())
-            for work in (self.give_up_ledgers, self.chatter, self.answer, self.take_reports):
+            for work in (self.abdicate_while_slow, self.chatter, self.answer, self.take_reports):
                 tasks.create_task(work())
             for work in (self.stay_connected, self.rejoin, self.scrub, self.cure, self.bar_damaged):
                 tasks.create_task(work())
@@ -112,16 +122,35 @@ class Keeper:
                 name = report.data.decode()
                 await self._check(name, await group_of(self._store.links, name))
 
-    async def give_up_ledgers(self) -> None:
-        """While this machine is slow. A log's writer moves the leaders of its own lanes."""
-        links = self._store.links
+    async def abdicate_while_slow(self) -> None:
         while True:
-            await sleep_in_step(_LOOK_S)
-            groups = await lane_groups(links) if self._machine in links.slow else None
-            for name, group in (groups or {}).items():
-                led = group and group.leader == self._machine and name.endswith("_ledger")
-                if group and led and (heirs := set(group.current) - links.slow):
-                    await hand_over(links, name, min(heirs))
+            await sleep_in_step(_LOOK_S / 2)
+            if self.slowness.judge.cause and not self.slowness.is_leaving:
+                await self._abdicate()
+
+    async def leave(self) -> None:
+        """Before an orderly stop. Others then have its lanes and clients, so no log waits."""
+        await self.slowness.shun()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_LEAVING_S):
+                while await self._abdicate():
+                    await asyncio.sleep(_ELECTION_S)
+
+    async def _abdicate(self) -> bool:
+        """Returns whether it has handed any lane over."""
+        links, own = self._store.links, self._address.name
+        with suppress(*BROKEN):
+            if client := self._system:
+                lanes, (states, _) = await groups_held(client, own), await raft_states(client, own)
+                leaders = {
+                    group: self._machine if state.leader == state.id else state.leader_name
+                    for group, state in states.items()
+                }
+                if self.slowness.is_leaving and leaders.get(META) == self._machine:
+                    await client.publish(_META_STEPDOWN, reply="nobody")
+                by_lane = {lane: leaders.get(group) for lane, group in lanes.items()}
+                return await abdicate(links, self._store.bus, self._machine, by_lane)
+        return False
 
     async def chatter(self) -> None:
         """On the routes that Raft uses, while the server writes much and others are far away."""
