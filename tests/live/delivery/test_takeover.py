@@ -50,7 +50,8 @@ def test_a_standby_reads_no_step_again_and_saves_within_five_round_trips(monkeyp
     layout = replace(layout, nodes=[layout.node(f"dispatcher-{machine}") for machine in "bac"])
 
     async def dispatch(store):
-        await dispatcher.serve(await make_node(store, layout, clock), InProcess())
+        node = await make_node(store, layout, clock)
+        await dispatcher.serve(node, InProcess(), post=lambda _: asyncio.Event().wait())
 
     async def listen(store):
         async for entry in (await store.log(ALERTS)).follow(1):
