@@ -31,13 +31,19 @@ class Stored(NamedTuple):
 
 
 @contextlib.asynccontextmanager
-async def stored(config: Config, wanted: Wanted, operator: str | None) -> AsyncIterator[Stored]:
+async def stored(
+    config: Config, wanted: Wanted, operator: str | None, *, judged_only: bool = False
+) -> AsyncIterator[Stored]:
+    """With `judged_only`, the extent has just the selected aircraft's verdicts and tracks."""
     async with reading(config) as (config, store, registry):
-        extent = await export.extent_of(store, config.layout)
-        async with majority_answers(config):
-            await registry.refresh()
         last = await last_step(config, store) if wanted.episodes else 0
         selection, _ = await wanted.selection(store, last)
+        if judged_only:
+            extent = await export.judged_extent(store, config.layout, selection.aircraft)
+        else:
+            extent = await export.extent_of(store, config.layout)
+        async with majority_answers(config):
+            await registry.refresh()
         if operator is not None:
             require_operator(registry, operator)
         yield Stored(History(config, store, registry, insists=True), extent, selection, registry)

@@ -107,7 +107,8 @@ def verdicts(config: Config, out: Path, wanted: Wanted, operator: str | None) ->
 
     async def copy() -> int:
         schema = verdict_table().schema
-        async with stored(config, wanted, operator) as (history, extent, selection, registry):
+        async with stored(config, wanted, operator, judged_only=True) as found:
+            history, extent, selection, registry = found
             if operator is None:
                 return await _copy(export.verdicts(history, extent, selection), schema, out)
             from skywatch.live.gateway import own_rows
@@ -131,7 +132,8 @@ def tracks(config: Config, out: Path, wanted: Wanted, operator: str | None) -> N
 
     async def copy() -> int:
         schema = track_table().schema
-        async with stored(config, wanted, operator) as (history, extent, selection, registry):
+        async with stored(config, wanted, operator, judged_only=True) as found:
+            history, extent, selection, registry = found
             if operator is None:
                 return await _copy(export.tracks(history, extent, selection), schema, out)
             from skywatch.live.gateway import own_rows

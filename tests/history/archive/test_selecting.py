@@ -18,8 +18,9 @@ from skywatch.core.intake.records import CLOCKED, FRAME, RECEPTION
 from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Jam, Notice
 from skywatch.formats.spells import Spell
 from skywatch.formats.steps import Position, Step, encode_step
-from skywatch.history.archive import blocks, episodes, export, heard
-from skywatch.history.archive.catalogue import Catalogue, Segment
+from skywatch.history.archive import blocks, catalogue, episodes, export, heard
+from skywatch.history.archive.catalogue import Catalogue, Segment, number_of
+from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.manifest import Part
 from skywatch.history.archive.opening import Archive, Query
 from skywatch.history.archive.recording import Recording
@@ -203,7 +204,7 @@ def test_an_old_period_is_sought_only_in_the_blocks_that_reach_back_to_it(monkey
         times = (295.0 if segment.number == 31 else segment.time - 30, segment.time)
         return SimpleNamespace(parts=[Part("traffic", {}, times=times)])
 
-    async def fetch(segment, _tables_of):
+    async def fetch(segment, _tables_of, _is_useless):
         opened.append(segment.number)
         return []
 
@@ -386,16 +387,15 @@ def test_a_period_ends_with_a_tick_that_was_issued_before_a_listing_and_saved_af
         await asyncio.sleep(140)
         rig.pipeline.kill()
         extent, history = await export.extent_of(rig.store, rig.layout), rig.history()
-        made, read = by_aircraft([rig.written_verdicts("shard-0-0")]), Catalogue.read
+        made, decode = by_aircraft([rig.written_verdicts("shard-0-0")]), catalogue.decode_segment
 
-        async def listed_late(self, first, last):
-            async for segment in read(self, first, last):
-                yield replace(segment, through=segment.through + 10)
+        def listed_late(data):
+            return replace(segment := decode(data), through=segment.through + 10)
 
         assert extent.archived.number > 1
         period = Period(until=rig.segments()[0].through + 10)
         with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(Catalogue, "read", listed_late)
+            patch.setattr(catalogue, "decode_segment", listed_late)
             found = [each async for each in export.verdicts(history, extent, Selection(period))]
         assert by_aircraft(found) == [row for row in made if period.has(row["issued"])]
 
@@ -445,3 +445,38 @@ def test_a_receiver_whose_id_was_made_safe_is_still_known_to_score(tmp_path):
         0,
         1,
     ]
+
+
+def test_one_aircraft_of_a_period_costs_no_other_shard_and_no_later_backlog(run, monkeypatch):
+    one, opened, read = int(AIRCRAFT[0]), [], Folder.read
+
+    def backlog(random, issued, heard, suspect):
+        """All is judged a minute late, and the one aircraft only at first and at last."""
+        is_away = START + 55 < issued < START + 200
+        heard = heard[heard["head"] & 0xFFFFFF != one] if is_away else heard
+        outcome = random_outcome(random, issued, heard, suspect)
+        outcome.verdicts["time"] = START + 10
+        return outcome
+
+    def noted(folder, name, file, *place):
+        opened.append((number_of(name), file.partition("-")[0]))
+        return read(folder, name, file, *place)
+
+    async def story(rig):
+        await asyncio.sleep(400)
+        rig.pipeline.kill()
+        await asyncio.sleep(100)
+        selection = Selection(Period(until=START + 170), (Spells([(one, ALWAYS)]),))
+        extent = await export.judged_extent(rig.store, rig.layout, selection.aircraft)
+        ((log, _),) = extent.shards.items()
+        made = rig.written_verdicts(log)
+        made = made.filter(selection.has(made))
+        monkeypatch.setattr(Folder, "read", noted)
+        found = [each async for each in export.verdicts(rig.history(), extent, selection)]
+        assert by_aircraft(found) == by_aircraft([made]) != []
+        for table, until in ("verdicts", 170), ("receptions", 55):
+            last = next(each for each in rig.segments() if each.through >= START + until)
+            assert max(number for number, name in opened if name == table) <= last.number
+
+    monkeypatch.setattr("tests.history.archive.rig.random_outcome", backlog)
+    run(story, shards=3)

@@ -11,7 +11,7 @@ import pytest
 
 from skywatch.cluster.config import Layout, Machine, NodeSpec, Role
 from skywatch.cluster.health import SHARE_OF
-from skywatch.history.archive import backlog, node, planning
+from skywatch.history.archive import backlog, mirror, node, planning
 from skywatch.history.archive.backlog import Backlog
 from skywatch.history.archive.building import Builder
 from skywatch.history.archive.catalogue import Catalogue, Segment
@@ -213,7 +213,7 @@ def test_new_segments_go_ahead_of_a_refill_that_is_slow(run, monkeypatch):
     run(story)
 
 
-@pytest.mark.xfail(reason="refill-holds-verdicts", strict=True)
+@pytest.mark.xfail(reason="refill-holds-verdicts", raises=AssertionError, strict=True)
 def test_status_passes_within_120_s_of_an_empty_disk_however_large_the_archive(run, monkeypatch):
     async def story(rig):
         await asyncio.sleep(2000)
@@ -240,7 +240,7 @@ def test_the_archivers_that_refill_in_one_data_centre_share_its_ration(places, s
             backlogs[-1].update(refilling=spec is not specs[2])
         running = [asyncio.create_task(each.run()) for each in backlogs]
         await backlogs[0].all_heard()
-        ration, began = Ration(backlogs[0].refilling_here), now()
+        ration, began = Ration(backlogs[0].sharers), now()
         await asyncio.gather(*(ration.take(DATACENTER_BYTES_PER_S) for _ in range(4)))
         for task in running:
             task.cancel()
@@ -328,4 +328,34 @@ def test_a_data_centre_that_copies_replicas_writes_and_refills_no_segment(run, m
 
     monkeypatch.setattr(Builder, "build", noted)
     monkeypatch.setattr(backlog, "ask_keeper", ask_keeper)
+    run(story, machines="abcdef")
+
+
+def test_a_returned_data_centre_refills_over_both_links_at_their_rate(run, monkeypatch):
+    places, request = dict(zip("abcdef", "xyzxyz", strict=True)), FakeBus.request
+    bytes_per_s, came = 15_000, Counter()
+
+    async def far_apart(bus, subject, data, timeout_s, at=""):
+        answer = await request(bus, subject, data, timeout_s)
+        if subject.startswith("archive.read") and bus.store.machine == "a":  # that of a and d
+            await asyncio.sleep(0.02 if places[at] == "y" else 0.08)
+            came[places[at]] += len(answer) * (b"manifest" not in data)
+        return answer
+
+    async def story(rig):
+        rig.change_layout(machines=[Machine(m, m, 0, place) for m, place in places.items()])
+        await asyncio.sleep(900)
+        rig.pipeline.kill()
+        await asyncio.sleep(200)
+        held = {machine: rig.held(machine) for machine in "ad"}
+        monkeypatch.setattr(FakeBus, "request", far_apart)
+        for machine in "ad":
+            rig.empty_the_disk(machine)
+        began = now()
+        while any(rig.held(machine) < held[machine] for machine in "ad"):
+            await asyncio.sleep(0.1)
+        shares = [came[place] / (now() - began) / bytes_per_s for place in "yz"]
+        assert all(0.8 < share < 1.1 for share in shares), shares
+
+    monkeypatch.setattr(mirror, "LINK_BYTES_PER_S", bytes_per_s)
     run(story, machines="abcdef")

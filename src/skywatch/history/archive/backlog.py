@@ -7,6 +7,7 @@ archiver holds a segment, which it sends after the files are synced.
 import asyncio
 import contextlib
 import functools
+import math
 from typing import Final
 
 import msgspec
@@ -61,6 +62,8 @@ class Backlog:
         self._unheard = _now() + _SILENT_REPORTS * REPORT_S, Report("")
         self._known_roster = _Roster(node.newest_layout)
         self._changed, self._to_tell = asyncio.Event(), asyncio.Event()
+        self._asking, self._asked_at = asyncio.Lock(), -math.inf
+        self._said: list[list[str]] = []  # by the keepers of this data centre
 
     @property
     def archived(self) -> int:
@@ -89,10 +92,10 @@ class Backlog:
         is_held = number in self._heard.get(archiver, self._unheard)[1].held
         return 2 if self.is_silent(archiver) else int(not is_held)
 
-    def refilling_here(self) -> int:
-        """How many archivers of this data centre are. Zero unless there is another data centre."""
+    def sharers(self) -> int:
+        """This archiver, and the others here that refill. Zero if there is no other data centre."""
         layout = self._node.newest_layout
-        names = {report.archiver for report in self._reports() if report.refilling}
+        names = {self._node.name, *(each.archiver for each in self._reports() if each.refilling)}
         places = [layout.places[each.machine] for each in self.archivers() if each.name in names]
         return places.count(layout.places.get(self._node.machine, "")) * (
             len(layout.datacenters) > 1
@@ -103,9 +106,13 @@ class Backlog:
         layout, bus = self._node.newest_layout, self._node.store.bus
         if len(layout.datacenters) < 2:
             return False
-        here = layout.places.get(self._node.machine)
-        asking = (ask_keeper(bus, name) for name in layout.servers if layout.places[name] == here)
-        return any(COPYING in said for said in await asyncio.gather(*asking))
+        async with self._asking:
+            if _now() > self._asked_at + REPORT_S:
+                here = layout.places.get(self._node.machine)
+                servers = (name for name in layout.servers if layout.places[name] == here)
+                self._said = await asyncio.gather(*(ask_keeper(bus, name) for name in servers))
+                self._asked_at = _now()
+        return any(COPYING in problems for problems in self._said)
 
     def writers(self, number: int) -> int:
         return sum(number == report.writing for report in self._reports())

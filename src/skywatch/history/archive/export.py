@@ -18,7 +18,7 @@ from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.ends import together
 from skywatch.history.archive.heard import Heard
 from skywatch.history.archive.lining_up import SAME_WITHIN_S
-from skywatch.history.archive.opening import Query
+from skywatch.history.archive.opening import Query, has_any
 from skywatch.history.archive.past import History, Past
 from skywatch.history.archive.recording import Recording
 from skywatch.history.archive.selection import ALWAYS, EVERYTHING, Period, Selection, Spells
@@ -39,21 +39,29 @@ class Extent(NamedTuple):
     receptions: int  # the rows of the reception logs, however many of them are the same reception
 
 
-async def extent_of(store: Store, layout: Layout) -> Extent:
-    """Verdicts are counted first, so every reception that they name is inside it."""
+async def judged_extent(store: Store, layout: Layout, aircraft: Aircraft = None) -> Extent:
+    """Of the verdicts and tracks of the shards that have these aircraft, with no receptions."""
 
     async def last_tick(name: str) -> int:
         return await (await store.log(name)).last()
+
+    every = (s for n in range(len(layout.shard_counts)) for s in shards_of(layout, n))
+    names = [shard.log for shard in every if has_any(aircraft, shard.index, shard.count)]
+    catalogue = await Catalogue.open(store)
+    archived = await catalogue.get((await catalogue.newest()).archived)
+    shards = dict(zip(names, await together(map(last_tick, names)), strict=True))
+    return Extent(archived, shards, {}, 0)
+
+
+async def extent_of(store: Store, layout: Layout) -> Extent:
+    """Verdicts are counted first, so every reception that they name is inside it."""
 
     async def last_heard(name: str) -> Entry | None:
         if name not in archived.ends and not await store.has_log(name):
             return None  # its node has never run, and there may be no room to create it
         return await (await store.log(name)).latest()
 
-    names = [s.log for n in range(len(layout.shard_counts)) for s in shards_of(layout, n)]
-    catalogue = await Catalogue.open(store)
-    archived = await catalogue.get((await catalogue.newest()).archived)
-    shards = dict(zip(names, await together(map(last_tick, names)), strict=True))
+    archived, shards, *_ = await judged_extent(store, layout)
     ingests = {logs.reception_log(n.index): n.index for n in layout.with_role(Role.INGEST)}
     latest = await together(map(last_heard, ingests))
     heard, count = {}, 0
@@ -157,11 +165,10 @@ async def verdicts(
     aircraft = selection.aircraft
     query = _query("verdicts", selection, sent)._replace(lists=lists)
     decode = partial(decode_verdicts, aircraft=aircraft, lists=lists, keep=selection.has)
-    async for table in history.archive.scan(extent.archived.number, query, decode):
+    segments, logged = await _issued_within(history, extent, selection.period)
+    async for table in history.archive.scan(segments, query, decode):
         yield table
-    for name, first, last in _logged(extent, extent.shards):
-        log = await history.log(name)
-        first, last = await issued_in(log, first, last, selection.period)
+    for log, first, last in logged:
         async for table in log.verdicts(first, last, aircraft, sent):
             yield table.filter(selection.has(table))
 
@@ -171,13 +178,39 @@ async def tracks(
 ) -> AsyncIterator[pa.Table]:
     """Each aircraft's are in order."""
     query = _query("tracks", selection, ALWAYS)
-    async for part in history.archive.scan(extent.archived.number, query, decode_part):
+    segments, logged = await _issued_within(history, extent, selection.period)
+    async for part in history.archive.scan(segments, query, decode_part):
         if table := part.others.get("tracks"):
             yield table.filter(selection.has(table))
-    for name, first, last in _logged(extent, extent.shards):
-        log = await history.log(name)
-        async for table in log.tracks(*await issued_in(log, first, last, selection.period)):
+    for log, first, last in logged:
+        async for table in log.tracks(first, last):
             yield table.filter(selection.has(table))
+
+
+async def _issued_within(
+    history: History, extent: Extent, period: Period
+) -> tuple[int, list[tuple[Past, int, int]]]:
+    """The last segment that may have a tick of the period, and any such ticks that follow it.
+
+    A later segment may hold a backlog that was sent in the period, so its times do not rule it out.
+    """
+
+    async def is_over(segment: Segment, name: str) -> bool:
+        if (end := segment.ends.get(name, 0)) >= extent.shards[name]:
+            return True
+        following = await (await history.log(name)).summary_from(end + 1)
+        return following.progress.issued >= period.until
+
+    async def span(name: str, first: int, last: int) -> tuple[Past, int, int]:
+        log = await history.log(name)
+        return log, *await issued_in(log, first, last, period)
+
+    catalogue, count = await Catalogue.open(history.store), extent.archived.number
+    for number in range(await catalogue.bisect(count, lambda s: s.through >= period.until), count):
+        segment = await catalogue.get(number)
+        if all(await asyncio.gather(*(is_over(segment, name) for name in extent.shards))):
+            return number, []
+    return count, await asyncio.gather(*(span(*each) for each in _logged(extent, extent.shards)))
 
 
 async def issued_in(log: Past, first: int, last: int, period: Period) -> tuple[int, int]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections import deque
+from collections import defaultdict, deque
 from datetime import timedelta
 from functools import cached_property, partial
 from typing import TYPE_CHECKING, Final
@@ -23,6 +23,10 @@ from skywatch.history.archive.uploading import Uploader
 if TYPE_CHECKING:
     from skywatch.history.archive.retention import Thinner
 
+LINK_BYTES_PER_S: Final = 180e6
+"""That a data centre's archivers take from each other one. A link also carries live traffic."""
+NEW_BYTES_PER_S: Final = 30e6
+"""Of a new segment, unless the archive is behind. A burst would queue ahead of live traffic."""
 SCRUB_BYTES_PER_S: Final = 32e6
 SCRUB_PAUSE_S: Final = 3600.0
 _RETRY_S: Final = 2.0
@@ -44,7 +48,8 @@ class Mirror:
         self._for_old = sources(_REFILL_PATIENCE_S, backlog.doubt)
         self._locks = WeakValueDictionary[int, asyncio.Lock]()
         self._lacking: set[int] = set()
-        self._ration = Ration(lambda: backlog.refilling_here() if self._lacking else 0)
+        self._usual = Ration(lambda: 1, NEW_BYTES_PER_S)
+        self._links = defaultdict[str, Ration](lambda: Ration(backlog.sharers, LINK_BYTES_PER_S))
         self._refills = asyncio.Queue[int]()  # those of them that are not being copied now
         self._surplus: set[int] = set()  # held here, though they belong elsewhere
         self._refilled = deque[tuple[float, int]](maxlen=_ESTIMATED_FROM)  # when begun, and bytes
@@ -79,15 +84,28 @@ class Mirror:
         """One change at a time to a segment."""
         return self._locks.setdefault(segment.number, asyncio.Lock())
 
-    async def copy(self, segment: Segment, pace: Ration) -> None:
+    async def copy(self, segment: Segment, *, is_behind: bool) -> None:
         """A new segment. Raises Unavailable or OSError."""
         async with self.lock(segment):
             if not await asyncio.to_thread(self._folder.has_sound, segment):
-                is_shared = self._lacking and self._backlog.refilling_here()
-                ration = self._ration if is_shared else pace
-                await self.for_new.copy(segment, self._folder, ration=ration)
+                pace = self._share_link if is_behind else self._take_usual
+                await self.for_new.copy(segment, self._folder, pace=pace)
             if segment.number <= self._surveyed and not self._belongs_here(segment.number):
                 self._surplus.add(segment.number)
+
+    async def _take_usual(self, _machine: str, size: int) -> None:
+        await self._usual.take(size)
+
+    async def _share_link(self, machine: str, size: int) -> None:
+        places = self._node.newest_layout.places
+        if (place := places.get(machine, machine)) != places.get(self._node.machine):
+            await self._links[place].take(size)
+
+    async def _after_replicas(self, machine: str, size: int) -> None:
+        """Verdicts depend on those, and their copy takes the same share of the links."""
+        while await self._backlog.are_replicas_coming():
+            await asyncio.sleep(_RETRY_S)
+        await self._share_link(machine, size)
 
     def _on_change(self, change: Change) -> None:
         if change.layout:
@@ -138,22 +156,21 @@ class Mirror:
             return True
         if segment.number > self._listed and segment.time > self._node.now() - _FRESH_S:
             with contextlib.suppress(Unavailable, OSError):
-                await self.for_new.copy(segment, self._folder, ration=self._ration)
+                await self.for_new.copy(segment, self._folder, pace=self._after_replicas)
                 return True
         return False
 
     async def _refill(self) -> None:
         while True:
             number = await self._refills.get()
-            while await self._backlog.are_replicas_coming():  # which verdicts depend on
-                await asyncio.sleep(_RETRY_S)
             began = self._node.now()
             await self._node.way.give()
             segment = await self._catalogue.get(number)
             try:
                 async with self.lock(segment):
                     if self._belongs_here(number):
-                        size = await self._for_old.copy(segment, self._folder, ration=self._ration)
+                        pace = self._after_replicas
+                        size = await self._for_old.copy(segment, self._folder, pace=pace)
                         self._surplus |= set() if self._belongs_here(number) else {number}
                         self._refilled.append((began, size))
             except (Unavailable, OSError) as error:

@@ -26,7 +26,6 @@ from skywatch.history.archive.facts import Facts
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.mirror import Mirror
 from skywatch.history.archive.placement import COPIES
-from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.sources import Unavailable
 from skywatch.storage.log import Conflict, Trimmed
 
@@ -38,8 +37,6 @@ SLOW_S: Final = 120.0
 """If the oldest segment is still being written after this long, a second archiver writes it too."""
 LATE_S: Final = 300.0
 MOST_PENDING: Final = 64
-COPY_BYTES_PER_S: Final = 30e6
-"""Of a new segment, unless the archive is behind. A burst would queue ahead of live traffic."""
 
 _YIELD_S: Final = 1.0  # for each archiver ahead in line, whose report may be on its way
 _TRIM_REST_S: Final = 10.0
@@ -58,7 +55,6 @@ class Archiver:
         self._backlog = Backlog(node, catalogue, self._folder, newest)
         self._mirror = Mirror(node, self._folder, catalogue, self._backlog)
         self._archived = Segment()  # the newest that has been on two machines
-        self._pace = Ration(lambda: not self._is_behind(), COPY_BYTES_PER_S)
         self._disk_error = ""
         self._uncopyable = 0  # a segment that another archiver says it holds, but cannot give
 
@@ -186,7 +182,7 @@ class Archiver:
                 if backlog.holders(number) and self._may_take(segment, first_places=COPIES):
                     try:
                         with self._storing(segment, "copying"):
-                            await self._mirror.copy(segment, self._pace)
+                            await self._mirror.copy(segment, is_behind=self._is_behind())
                     except Unavailable as error:
                         self._node.log.warning("cannot copy a new segment", error=str(error))
                         if self._is_slow(segment) and number == backlog.archived + 1:

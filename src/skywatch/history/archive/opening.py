@@ -22,19 +22,23 @@ from skywatch.history.archive.sources import Fetched, Sources
 from skywatch.history.archive.tables.contents import Contents
 from skywatch.history.archive.tables.entries import Row, span_of
 from skywatch.history.archive.tables.frames import Aircraft
-from skywatch.history.archive.tables.parts import decode_part, decode_verdicts
+from skywatch.history.archive.tables.parts import decode_part, decode_verdicts, stored_verdicts
 from skywatch.history.archive.tables.records import records_of
 from skywatch.storage.log import Store, Trimmed
 from skywatch.storage.log.search import bisect_numbers
 
 _UNTIMED_S: Final = 600.0  # an earlier release's blocks do not count other frames in `earliest`
-_TRAFFIC: Final = ("entries", "receptions", "verdicts")
+_TRAFFIC: Final = ("verdicts", "entries", "receptions")
 _MIXED: Final = ("traffic", "receptions", "verdicts")  # the kinds of part that have either
 THREADS: Final = min(len(os.sched_getaffinity(0)), 6)  # each needs up to 0.4 GB
 _SEGMENTS_AHEAD: Final = 4
 _OPEN_QUERIES: Final = 32
 _OPEN_SEGMENTS: Final = 4  # for each query; readers of several logs move through the same few
 _T = TypeVar("_T")
+
+
+def has_any(aircraft: Aircraft, shard: int, shards: int) -> bool:
+    return aircraft is None or shard in shard_of(np.array(list(aircraft), np.uint32), shards)
 
 
 class Query(NamedTuple):
@@ -55,10 +59,8 @@ class Query(NamedTuple):
             return []
         if self.wanted == "entries":
             return ["entries"] if self.log in part.ranges else []
-        if self.aircraft is not None:
-            index, count = part.shard
-            if index not in shard_of(np.array(list(self.aircraft), np.uint32), count):
-                return []
+        if not has_any(self.aircraft, *part.shard):
+            return []
         if self.wanted == "tracks":
             return part.files.keys() & {"tracks"} if not self.log or self.log in part.ranges else []
         if self.wanted == "both":
@@ -69,6 +71,12 @@ class Query(NamedTuple):
             return [name for name in _TRAFFIC if own and (self.lists or name != "receptions")]
         heard = any(name.startswith("receptions") for name in (*part.ranges, *part.files))
         return part.files if heard or part.files.keys() & OTHER_FRAMES else []
+
+    def lacks_the_aircraft(self, fetched: Fetched) -> bool:
+        """Verdicts come first, and their lists take receptions that are ten times their size."""
+        part, files = fetched
+        can_tell = part.kind == "traffic" and [*files] == ["verdicts"]
+        return can_tell and not stored_verdicts(files, self.aircraft, ["aircraft"])
 
 
 class Opened:
@@ -131,7 +139,10 @@ class Archive:
             until = query.until + _UNTIMED_S * query.other_frames
             for numbers in await reaching_before(catalogue, until, first, last):
                 async for segment in catalogue.read(numbers.start, numbers.stop - 1):
-                    yield self._sources.fetch(segment, query.tables_of)
+                    yield self._sources.fetch(segment, query.tables_of, is_useless)
+
+        is_narrow = query.wanted == "verdicts" and query.lists and query.aircraft is not None
+        is_useless = query.lacks_the_aircraft if is_narrow else None
 
         async def parts() -> AsyncGenerator[Awaitable[_T], None]:
             async with aclosing(_ahead(segments(), _SEGMENTS_AHEAD)) as fetching:

@@ -28,10 +28,9 @@ from skywatch.history.archive.manifest import (
     encode_manifest,
 )
 from skywatch.history.archive.placement import COPIES, ranked
-from skywatch.history.archive.ration import Ration
 from skywatch.history.archive.s3 import StoreError
 from skywatch.history.archive.shelf import Shelf
-from skywatch.history.archive.transfer import LONGEST_SILENCE_S, MOST_CHUNKS, Remote
+from skywatch.history.archive.transfer import LONGEST_SILENCE_S, MOST_CHUNKS, Pace, Remote
 from skywatch.storage.log import Bus, Store
 
 _FILES_AT_ONCE: Final = MOST_CHUNKS + 4  # some are being checked and synced
@@ -148,9 +147,15 @@ class Sources:
         return await self._read(segment, file, [])
 
     async def fetch(
-        self, segment: Segment, tables_of: Callable[[Part], Iterable[str]]
+        self,
+        segment: Segment,
+        tables_of: Callable[[Part], Iterable[str]],
+        is_useless: Callable[[Fetched], bool] | None = None,
     ) -> list[Fetched]:
-        """The parts that have any of the tables wanted of them, with those tables' files."""
+        """The parts that have any of the tables wanted of them, with those tables' files.
+
+        A part is left out as soon as the files that have come show that it `is_useless`.
+        """
 
         async def fetch_all(manifest: Manifest, first: list[_Read]) -> list[Fetched]:
             async def read(file: File) -> bytes:
@@ -158,15 +163,19 @@ class Sources:
                     return await self._read(segment, file, first)
 
             async def fetch_part(part: Part) -> Fetched:
-                tables = [table for table in tables_of(part) if table in part.files]
-                return part, {table: await read(part.files[table]) for table in tables}
+                files = {}
+                for table in filter(part.files.__contains__, tables_of(part)):
+                    files[table] = await read(part.files[table])
+                    if is_useless and await asyncio.to_thread(is_useless, (part, files)):
+                        return part, {}
+                return part, files
 
             return [each for each in await _all(map(fetch_part, manifest.parts)) if each[1]]
 
         return await self._with_manifest(segment, fetch_all)
 
     async def copy(
-        self, segment: Segment, shelf: Shelf, *, whole: bool = False, ration: Ration | None = None
+        self, segment: Segment, shelf: Shelf, *, whole: bool = False, pace: Pace | None = None
     ) -> int:
         """Put a segment safely on the shelf. Returns its size. `whole` is not thinned."""
         thread = in_thread if isinstance(shelf, Bucket) else asyncio.to_thread
@@ -175,11 +184,8 @@ class Sources:
             async def stage(file: File) -> None:
                 async with self._files:
                     if not await thread(draft.has_staged, file):
-                        if ration:
-                            await ration.take(file.size)
-                        await thread(
-                            draft.stage, {file.name: await self._read(segment, file, first)}
-                        )
+                        data = await self._read(segment, file, first, pace)
+                        await thread(draft.stage, {file.name: data})
 
             if whole and manifest.thinned:
                 raise Unavailable(segment.name)
@@ -226,18 +232,20 @@ class Sources:
             raise Unavailable(segment.name, f", and Skywatch {failures[0]}")
         raise Unavailable(segment.name, ", nor does the object store" * bool(await self._bucket()))
 
-    async def _read(self, segment: Segment, file: File, first: list[_Read]) -> bytes:
+    async def _read(
+        self, segment: Segment, file: File, first: list[_Read], pace: Pace | None = None
+    ) -> bytes:
         for read in first:
             if await asyncio.to_thread(file.matches, data := await read(file.name)):
                 return data
-        async with contextlib.aclosing(self._readers(segment, [])) as readers:
+        async with contextlib.aclosing(self._readers(segment, [], pace)) as readers:
             async for read, _ in readers:
                 if await asyncio.to_thread(file.matches, data := await read(file.name)):
                     return data
         raise Unavailable(segment.name)
 
     async def _readers(
-        self, segment: Segment, failures: list[StoreError]
+        self, segment: Segment, failures: list[StoreError], pace: Pace | None = None
     ) -> AsyncGenerator[tuple[_Read, bool], None]:
         """Any archiver may have a copy that has yet to move, and a silent store costs a minute."""
         name = segment.name
@@ -254,14 +262,14 @@ class Sources:
         remotes = [self.remote(line[place]) for place in sorted(range(len(line)), key=drawbacks)]
         ahead = sum(not remote.failed_lately for remote in remotes)
         for remote in remotes[:ahead]:
-            yield partial(remote.read, name), False
+            yield partial(remote.read, name, pace=pace), False
         if bucket := await self._bucket():
             for version in (
                 await _noting(failures, in_thread(bucket.versions, bucket.name_of(segment))) or ()
             ):
                 yield partial(_read_store, bucket, version, failures), True
         for remote in remotes[ahead:]:
-            yield partial(remote.read, name), False
+            yield partial(remote.read, name, pace=pace), False
         now = asyncio.get_running_loop().time
         until = now() + LONGEST_SILENCE_S * self._insists
         while now() < until and (remotes := [r for r in remotes if r.may_yet_give(name)]):

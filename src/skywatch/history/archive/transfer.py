@@ -6,7 +6,8 @@ once, on the reader's connection, and never share a route with commits.
 
 import asyncio
 import math
-from typing import Final
+from collections.abc import Awaitable, Callable
+from typing import Final, TypeAlias
 
 import msgspec
 
@@ -27,6 +28,9 @@ _CHECK_S: Final = 30.0
 _DOUBT_S: Final = 30.0
 _REMEMBERED: Final = 16
 _SOUND: Final = b"sound"
+
+Pace: TypeAlias = Callable[[str, int], Awaitable[None]]
+"""Is told of each chunk's machine and size, and returns once the next may be fetched."""
 
 
 class _Request(msgspec.Struct, frozen=True):
@@ -104,7 +108,9 @@ class Remote:
         except TimeoutError:
             return False
 
-    async def read(self, segment: str, file: str, *, slowly: bool = False) -> bytes:
+    async def read(
+        self, segment: str, file: str, *, slowly: bool = False, pace: Pace | None = None
+    ) -> bytes:
         """Empty if it cannot be had."""
         chunks: list[bytes] = []
         self._files += 1
@@ -114,6 +120,8 @@ class Remote:
                 request = _Request(segment, file, len(chunks) * _CHUNK_BYTES)
                 chunks.append(await self._ask(request, _CHUNK_S if chunks or slowly else _ASK_S))
                 self._silent_since = math.inf
+                if pace:
+                    await pace(self._spec.machine, len(chunks[-1]))
         except TimeoutError:
             return b""
         finally:
