@@ -1,6 +1,7 @@
 """What goes into the archive comes back, and the logs keep what their readers need."""
 
 import asyncio
+import itertools
 from contextlib import aclosing
 from functools import partial
 from io import BytesIO
@@ -267,6 +268,32 @@ def test_a_backlog_is_cut_into_segments_of_bounded_size(run, monkeypatch):
         await rig.assert_nothing_is_lost(rig.history())
 
     run(story)
+
+
+def test_a_shard_with_fewer_ticks_does_not_take_the_input_away_from_the_others_verdicts(
+    run, monkeypatch
+):
+    tick, calls = _Shard.tick, itertools.count()
+
+    async def seldom(shard, *arguments):
+        if shard.writer.name.endswith("0") or next(calls) % 2:
+            await tick(shard, *arguments)
+
+    async def story(rig):
+        for archiver in rig.archivers.values():
+            archiver.kill()
+        await asyncio.sleep(300)
+        for archiver in rig.archivers.values():
+            archiver.revive()
+        await asyncio.sleep(20)
+        ends = [segment.ends for segment in rig.segments()]
+        assert len(ends) > 5 and ends[-1]["receptions-0"] > 90
+        assert all(each["receptions-0"] == each["shard-0-0"] for each in ends)
+        await rig.assert_nothing_is_lost(rig.history())
+
+    monkeypatch.setattr(_Shard, "tick", seldom)
+    monkeypatch.setattr(planning, "MOST_TICKS", 10)
+    run(story, shards=2)
 
 
 def test_an_idle_cluster_makes_few_files(run):

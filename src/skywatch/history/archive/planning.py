@@ -17,6 +17,7 @@ from skywatch.history.archive.catalogue import Segment, name_for
 from skywatch.history.archive.facts import Facts
 from skywatch.history.archive.trimming import needed_by, shards_of
 from skywatch.history.models.versions import decode_stamp
+from skywatch.storage.log.search import bisect_numbers
 
 MOST_RECEPTIONS: Final = 20_000_000
 MOST_TICKS: Final = 6000
@@ -81,7 +82,7 @@ class Planner:
         )
         checkpoints = await self._checkpoints(reach, anchor, anchors_before)
         ends = reach.ends | model_ends | {logs.ALERTS: alerts}
-        through = min([now, *unfinished])
+        through = min(now, max(unfinished, default=now))  # the others' next ticks come after it
         span_s = through - before.through if before.number else 0.0
         if reach.receptions and span_s > 0:
             self.filled_s = span_s * MOST_RECEPTIONS / reach.receptions
@@ -109,10 +110,34 @@ class Planner:
         starts = [self._end(shard.log) for shard in self._shards]
         ticks = [min(last - start, most) for start, last in zip(starts, lasts, strict=True)]
         while True:
-            reach = await self._reach(ticks)
+            reach = await self._reach(ticks := await self._levelled(ticks, lasts))
             if reach.receptions <= MOST_RECEPTIONS or max(ticks) <= 1:
                 return reach
             ticks = [min(count, reach.most_ticks) for count in ticks]
+
+    async def _levelled(self, ticks: list[int], lasts: list[int]) -> list[int]:
+        """No shard goes on much past the time at which another is cut short.
+
+        A late shard has fewer ticks, so by their number it would run ahead, and take the input of
+        all with it. A verdict that is filed apart from its receptions takes ten times the room.
+        """
+
+        async def issued(name: str, count: int) -> float:
+            progress = await self._progress(name, self._end(name) + count) if count else None
+            return progress.issued if progress else -math.inf
+
+        async def cut(name: str, count: int, time: float) -> int:
+            async def is_after(count: int) -> bool:
+                return await issued(name, count) > until
+
+            return await bisect_numbers(1, count, is_after) - 1 if time > until else count
+
+        names = [shard.log for shard in self._shards]
+        times = await asyncio.gather(*map(issued, names, ticks))
+        ends = zip(names, ticks, lasts, times, strict=True)
+        short = (time for name, count, last, time in ends if 0 < count < last - self._end(name))
+        until = min(short, default=math.inf) + self._layout.tick_s
+        return await asyncio.gather(*map(cut, names, ticks, times))
 
     async def _reach(self, ticks: list[int]) -> _Reach:
         """With this many more ticks of each shard."""

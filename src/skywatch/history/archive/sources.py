@@ -166,7 +166,9 @@ class Sources:
                 files = {}
                 for table in filter(part.files.__contains__, tables_of(part)):
                     files[table] = await read(part.files[table])
-                    if is_useless and await asyncio.to_thread(is_useless, (part, files)):
+                    if is_useless is not None and await asyncio.to_thread(
+                        is_useless, (part, files)
+                    ):
                         return part, {}
                 return part, files
 
