@@ -27,7 +27,7 @@ from skywatch.cluster.access import StoredRegistry
 from skywatch.cluster.config import Config, Layout, Machine, NodeSpec, Role
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change, Receiver, uuid_digest
-from skywatch.core.intake.records import RECEPTION
+from skywatch.core.intake.records import EXCESS, RECEPTION
 from skywatch.formats.receptions import decode_batch, decode_header
 from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.connections import acceptor, ports
@@ -124,10 +124,18 @@ class Cluster:
         self.lives, self.failures = {}, []
         self.writes = defaultdict(list)  # by receiver and serial: each life that took it, and when
         self.kept = {}  # by the same: when a disk or a log first had it
+        self.first_read = {}  # by the same: the earliest server time that either had for it
+        self.counterless = set()  # receivers
         self.story = []
         self.is_uneven = False  # each connection stalls, redials and lacks frames, by itself
         self.receipt_s = 0.0  # by which every receipt is late
         self._harmed = set()
+
+    def give_each_a_datacenter(self):
+        """So that a node which is cut off keeps its feeders."""
+        hosts = [Machine(name, "127.0.0.1", 0, f"dc-{name}") for name in MACHINES]
+        layout = Layout("test", 1, [1], hosts, self.specs)
+        self.config = Config(folder=self.config.folder, layout=layout, password="")
 
     async def enrol(self, *rows):
         rows = {i: Receiver(f"r{i}", 60, 25, 0, uuid_digest(uuid_of(f"r{i}"))) for i in rows}
@@ -190,7 +198,7 @@ class Cluster:
 
     def write(self, link, row, serial, heard):
         """Returns False if the connection has ended. As in readsb, a full socket ends it."""
-        clock = round((heard - START + 5000 * (row + 1)) * 12e6)
+        clock = round((heard - START + 5000 * (row + 1)) * 12e6) * (row not in self.counterless)
         with contextlib.suppress(OSError):
             with contextlib.suppress(BlockingIOError):
                 if not link.socket.recv(1):
@@ -307,8 +315,9 @@ class Cluster:
         return np.concatenate([np.zeros(0, RECEPTION), *(decode_batch(e)[0] for e in entries)])
 
     def note_kept(self, receptions):
-        for key in keys_of(receptions):
+        for key, read in zip(keys_of(receptions), receptions["server_time"], strict=True):
             self.kept.setdefault(key, now())
+            self.first_read[key] = min(read, self.first_read.get(key, read))
 
     def seconds_in_memory(self):
         """Returns how long each write took to reach a disk or a log, where a node was able."""
@@ -325,6 +334,11 @@ class Cluster:
         for key, writes in self.writes.items():
             if not recorded[key] and not all(life.may_lose(time) for life, time in writes):
                 found["lost"].append((key, writes[0][1] - START))
+        judged = {*keys_of(receptions[receptions["flags"] & EXCESS == 0])}
+        found["unjudged"] = [key for key in recorded if key not in judged]
+        latest_first = np.sort(receptions, order="server_time")[::-1]
+        logged = dict(zip(keys_of(latest_first), latest_first["server_time"], strict=True))
+        found["first time lost"] = [k for k, at in logged.items() if at > self.first_read[k] + 0.1]
         waits = self.seconds_in_memory().items()
         found["only in memory for over 1 s"] = [(key, s) for key, s in waits if s > 1]
         by_connection = Counter(zip(keys_of(receptions), receptions["connection"], strict=True))

@@ -287,17 +287,13 @@ def test_a_backlog_for_more_shards_is_held_in_fewer_parcels():
     assert len(parcels.add(old, 100.0, False)) == 2 + 1  # the last has the uptimes
 
 
-@pytest.mark.parametrize(("was_sifting", "taken"), [(True, 8), (False, 2)])
-def test_only_a_slow_log_gets_less_of_a_backlog_and_not_one_that_waited_for_sifting(
-    monkeypatch, was_sifting, taken
-):
+@pytest.mark.parametrize(("ticks", "taken"), [(2, 8), (4, 2)])
+def test_only_a_slow_log_gets_less_of_a_backlog(monkeypatch, ticks, taken):
     monkeypatch.setattr(recording, "OLD_RECEPTIONS", 1)
     parcels = recording.Parcels(0.0)
     parcels.pace = 8
     parcels.add(batch_of(range(20), BACKLOG), 100.0, False)
     parcels.end_turn(parcels.begin_turn())
-    for tick in range(1, 5):
-        parcels.add(empty_batch(), 100.0 + tick / 5, False)
-    if was_sifting:
-        parcels.note_sifted(0)
+    for tick in range(ticks):
+        parcels.add(empty_batch(), 100.2 + tick / 5, False)
     assert sum(each.count for each in parcels.plan_entry().chosen.values()) == taken

@@ -1,13 +1,14 @@
 """Three nodes' recorders, spares and couriers, on simulated storage and time."""
 
 import asyncio
+import tempfile
 from functools import partial, update_wrapper
 from itertools import product
+from pathlib import Path
 
 import numpy as np
 import pytest
 
-from skywatch.base.packing import unpack
 from skywatch.base.records import join
 from skywatch.core.intake.records import (
     BACKLOG,
@@ -25,14 +26,10 @@ from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.peers.reports import Report, as_bits
 from skywatch.live.ingest.recording import holding
 from skywatch.live.ingest.recording import parcels as recording
-from skywatch.live.ingest.recording.receipts import (
-    CURRENT_S,
-    FIRST,
-    KEPT_MINUTES,
-    Receipts,
-    receipts_for,
-)
+from skywatch.live.ingest.recording.ledger import Ledger, unpack_receipts
+from skywatch.live.ingest.recording.receipts import FIRST, receipts_for
 from skywatch.live.ingest.recording.recorder import Outlet, Recorder
+from skywatch.live.ingest.recording.sifting import MARGIN_S, Sifter
 from skywatch.live.ingest.recording.spares import Spares, Tick
 from tests.storage.log.fake import MACHINES, FakeBus, now, simulate
 
@@ -74,7 +71,9 @@ class Crowd:
         heard["receiver"] = self.rng.integers(RECEIVERS, size=len(heard))
         heard["body"], heard["clock"] = np.arange(len(heard)), heard["server_time"] * 12e6
         self.delays_s, self.loss = [0.0, 0.05, 0.1], 0.0
-        self.reported_at, self.receipt_s = START, 0.0  # by which every receipt is late
+        self.folder = tempfile.TemporaryDirectory()
+        self.reports = {}
+        self.receipt_s = 0.0  # by which every receipt is late
         self.all_have_lagged = False
         self.owed = set()  # what a node has read, and then had time to make safe
         self.recorded_at = np.full(len(heard), np.inf)
@@ -122,17 +121,16 @@ class Crowd:
         outlet = Outlet(commit, lambda _: asyncio.sleep(0))
         recorder = Recorder(outlet, last, self.disks[index], self.every_s)
         self.recorders[index] = recorder
-        courier = Courier(store.bus, index, recorder.spares, MACHINES.__getitem__)
+        ledger = Ledger(Path(self.folder.name, store.machine))
+        courier = Courier(store.bus, index, recorder.spares, ledger, MACHINES.__getitem__)
         jobs = courier.run(), recorder.commit_each_tick(), recorder.hold_while_slow()
-        await asyncio.gather(*jobs, self.read(index, recorder, courier))
+        await asyncio.gather(
+            *jobs, recorder.sift_backlogs(courier.ask), self.read(index, recorder, courier)
+        )
 
     async def read(self, index, recorder, courier):
         fed = [np.flatnonzero(np.arange(RECEIVERS) % 3 != each) for each in range(3)]
-        reports = [
-            Report(i, True, 0, *[NOBODY] * 3, attached=as_bits(fed[i]), time=self.reported_at)
-            for i in range(3)
-        ]
-        courier.hear(reports, fed[index])
+        report = partial(Report, index, True, 0, *[NOBODY] * 3, attached=as_bits(fed[index]))
         stream = self.heard[np.isin(self.heard["receiver"], fed[index])]
         at, connection = np.searchsorted(stream["server_time"], self.time()), int(now() * 10)
         opened, read = self.time(), []
@@ -153,7 +151,11 @@ class Crowd:
             recorder.spares.is_well = recorder.ticks_behind < 3 and not recorder.has_backlog
             recorder.spares.is_well &= not self.all_have_lagged
             through = time // TICK_S * TICK_S
-            recorder.owed_from = courier.owed_from
+            holds_from = min(recorder.holds_from, time)
+            self.reports[index] = report(holds_from=holds_from, has_receipts=True)
+            linked = partial(self.world.linked, MACHINES[index])
+            courier.hear([it for i, it in self.reports.items() if linked(MACHINES[i])], fed[index])
+            recorder.may_get_receipts = courier.may_get_receipts
             tick = Tick(through, self.every_s, through - TICK_S)
             batch, lots = recorder.spares.sift(batch, tick, NOBODY)
             recorder.add(batch, through, False, lots)
@@ -343,7 +345,7 @@ def test_a_node_that_returns_over_full_links_drops_its_backlog_and_its_live_copi
 
 
 def test_what_is_left_of_a_backlog_does_not_hold_up_the_sifting_of_the_rest(monkeypatch):
-    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 1)
+    monkeypatch.setattr(recording, "MOST_OLD", 1)
     monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 200)
 
     async def scenario(world):
@@ -362,7 +364,7 @@ def test_what_is_left_of_a_backlog_does_not_hold_up_the_sifting_of_the_rest(monk
     simulate(scenario, 0)
 
 
-def test_a_backlog_is_sifted_several_times_between_two_entries(monkeypatch):
+def test_a_backlog_is_sifted_many_times_between_two_entries(monkeypatch):
     """One sifting after each entry would take 80 s."""
     monkeypatch.setattr(recording, "OLD_RECEPTIONS", 1)
     monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 40)
@@ -382,7 +384,7 @@ def test_a_backlog_is_sifted_several_times_between_two_entries(monkeypatch):
 
 def test_no_live_copy_is_left_to_a_log_that_has_a_backlog(monkeypatch):
     """Shards may put that log off, while `partial` says that all the others heard is on time."""
-    monkeypatch.setattr(recording, "OLD_RECEPTIONS", 8)
+    monkeypatch.setattr(recording, "MOST_OLD", 8)
     monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 20)
 
     async def scenario(world):
@@ -415,11 +417,14 @@ def passed_on(spares, copies, through, hurried=NOBODY):
     return len(batch.receptions) + sum(len(lot.copies) for lot in lots)
 
 
-def spares_with_receipt(recorded):
-    receipts, spares = receipts_for(recorded, np.ones(2, bool), np.zeros(0)), Spares()
+def receipts_of(recorded):
+    receipts = receipts_for(recorded, np.ones(2, bool), np.zeros(0))
     receipts["rank"] = FIRST
-    spares.hear(receipts)
-    return spares
+    return receipts
+
+
+def left_of(parts, recorded):
+    return (sifter := Sifter()).sift(parts, sifter.wanted(parts, 0.0), receipts_of(recorded)).left
 
 
 @pytest.mark.parametrize(
@@ -433,53 +438,46 @@ def spares_with_receipt(recorded):
 def test_a_run_that_differs_in_one_copy_is_kept(field, value):
     other = run_of_five()
     other[field][3] = value
-    assert len(spares_with_receipt(other).sift_backlog([run_of_five()])[0]) == 5
+    assert len(left_of([run_of_five()], other)[0]) == 5
 
 
 def test_a_receipt_needs_a_counter_and_serves_one_receiver_once():
     run = run_of_five()
     neighbours = run.copy()
     neighbours["receiver"] = 1
-    assert [*map(len, spares_with_receipt(run).sift_backlog([neighbours, run, run]))] == [5, 0, 5]
+    assert [*map(len, left_of([neighbours, run, run], run))] == [5, 0, 5]
     run["flags"] = 0
-    assert len(spares_with_receipt(run).sift_backlog([run])[0]) == 5
+    assert len(left_of([run], run)[0]) == 5
 
 
-def test_a_long_backlogs_receipts_wait_on_a_shelf_until_its_turn():
-    runs, spares = [run_of_five() for _ in range(3)], Spares()
-    passed_on(spares, runs[0][:0], START + 600)
+async def test_a_node_asks_only_for_the_receipts_of_what_it_has_in_hand_and_for_each_once(tmp_path):
+    stream, ledger, sifter = np.tile(run_of_five(), 200), Ledger(tmp_path), Sifter()
+    stream["body"], stream["receiver"] = np.arange(1000), np.arange(1000) % 2
+    stream["server_time"] = START + np.arange(1000) // 10
+    ledger.add(receipts_of(stream))
+    await ledger.tidy(0.0, START + 50)
+    own, seconds = stream[stream["receiver"] == 1], []
+    for part in np.split(own[100:400], 20):
+        wanted = sifter.wanted([part], START + 600)
+        receipts = unpack_receipts(await ledger.find(wanted.stretches))
+        seconds += receipts["second"].tolist()
+        assert not len(*sifter.sift([part], wanted, receipts).left)
+    assert sorted(seconds) == [*np.arange(20 - MARGIN_S, 80 + MARGIN_S) + START]
+
+
+@pytest.mark.parametrize("damage", [lambda data: data[:-9], lambda data: data[:20] + data[21:]])
+async def test_a_damaged_file_of_receipts_costs_only_its_own(tmp_path, damage):
+    runs, ledger = [run_of_five(), run_of_five()], Ledger(tmp_path)
     for minute, run in enumerate(runs):
         run["body"], run["server_time"] = minute, START + 60 * minute
-        receipts = receipts_for(run, np.ones(1, bool), np.zeros(0))
-        receipts["rank"] = FIRST
-        spares.hear(receipts)
+        ledger.add(receipts_of(run))
+    await ledger.tidy(0.0, START + 600)
+    first = min(tmp_path.iterdir())
+    first.write_bytes(damage(first.read_bytes()))
 
-    assert spares.has_receipts and passed_on(spares, runs[2], START + 600.2) == 5
-    assert [len(*spares.sift_backlog([run])) for run in runs] == [0, 0, 0]
-
-
-def test_receipts_from_between_two_parts_of_a_backlog_stay_on_the_shelf():
-    """Those that no run has used would otherwise pile up in the table, and slow every look-up."""
-    runs, shelf = [run_of_five() for _ in range(3)], Receipts()
-    for minute, run in enumerate(runs):
-        run["body"], run["server_time"] = minute, START + 60 * minute
-        receipts = receipts_for(run, np.ones(1, bool), np.zeros(0))
-        receipts["rank"] = FIRST
-        shelf.add(receipts, START + 600)
-    shelf.unshelve(runs)
-    for spell in range(3):
-        shelf.age(START + 600 + CURRENT_S * spell)
-
-    shelf.unshelve([runs[0], runs[2]])
-    assert [each.ranks.all() for each in shelf.match(runs)] == [True, False, True]
-
-
-@pytest.mark.parametrize(("minutes", "left"), [(KEPT_MINUTES, 0), (2 * KEPT_MINUTES, 5)])
-def test_an_unused_receipt_is_forgotten(minutes, left):
-    spares = spares_with_receipt(run_of_five())
-    for minute in range(minutes + 1):
-        passed_on(spares, run_of_five()[:0], START + 60 * minute)
-    assert len(spares.sift_backlog([run_of_five()])[0]) == left
+    wanted = (sifter := Sifter()).wanted(runs, START + 600)
+    found = await Ledger(tmp_path).find(wanted.stretches)
+    assert [*map(len, sifter.sift(runs, wanted, unpack_receipts(found)).left)] == [5, 0]
 
 
 @pytest.mark.parametrize(
@@ -489,7 +487,7 @@ def test_an_unused_receipt_is_forgotten(minutes, left):
 )
 def test_which_copies_wait(hurried, through, passed):
     run = run_of_five()
-    spares = spares_with_receipt(run[:2])
+    (spares := Spares()).hear(receipts_of(run[:2]))
     assert not passed_on(spares, run[:2], 0.2)
     assert passed_on(spares, run[2:], through, hurried) == passed
 
@@ -512,16 +510,16 @@ def test_a_backlog_keeps_the_copies_that_were_read_before_the_recorded_ones(late
     own, recorded = run_of_five(), run_of_five()
     own["server_time"], recorded["server_time"] = 100, 100 + later_s
 
-    assert len(*spares_with_receipt(recorded).sift_backlog([own])) == kept
+    assert len(*left_of([own], recorded)) == kept
 
 
-@pytest.mark.parametrize(("age_s", "later_s"), [(290, 0.4), (310, 0.4), (590, 20), (610, 20)])
-def test_however_long_they_were_held(age_s, later_s):
+@pytest.mark.parametrize("later_s", [0.4, 20])
+def test_those_are_not_judged_and_give_the_export_their_time(later_s):
     own, recorded = run_of_five(), run_of_five()
     own["server_time"], recorded["server_time"] = START, START + later_s
-    passed_on(spares := spares_with_receipt(recorded), own[:0], START + age_s)
 
-    (kept,) = spares.sift_backlog([own])
+    (kept,) = left_of([own], recorded)
+    own["flags"] |= EXCESS
     assert np.array_equal(kept, own)
 
     recorded["id"], recorded["connection"] = np.arange(5), 7
@@ -534,9 +532,8 @@ def test_an_old_copy_that_nobody_else_recorded_is_still_judged():
     own, recorded = run_of_five(), run_of_five()
     own["server_time"], recorded["server_time"] = START, START + 20
     own["clock"] += 1
-    passed_on(spares := spares_with_receipt(recorded), own[:0], START + 610)
 
-    assert np.array_equal(*spares.sift_backlog([own]), own)
+    assert np.array_equal(*left_of([own], recorded), own)
 
 
 def test_after_a_long_cut_first_times_are_kept(monkeypatch):
@@ -588,27 +585,5 @@ def test_a_cut_off_node_keeps_the_first_times_of_feeds_whose_other_path_is_slow(
         await asyncio.sleep(30)
         assert np.max(crowd.first_logged - crowd.first_read) < TICK_S / 2
         assert crowd.needless_copies()[crowd.heard["receiver"] % 3 == 1].mean() < 1.2
-
-    simulate(scenario, 0)
-
-
-def test_receipts_pass_between_this_release_and_one_that_gives_them_no_time(monkeypatch):
-    async def listen_as_before(courier, subject, listen=Courier._listen):
-        if subject.startswith("receipts."):
-            await listen(courier, subject)
-
-    def unpack_as_before(*arguments):
-        delivery = unpack(*arguments)
-        assert delivery.receipts.itemsize == 24
-        return delivery
-
-    monkeypatch.setattr(Courier, "_listen", listen_as_before)
-    monkeypatch.setattr("skywatch.live.ingest.peers.courier.unpack", unpack_as_before)
-
-    async def scenario(world):
-        crowd = Crowd(world, 20, TICK_S)
-        crowd.reported_at = None
-        await asyncio.sleep(25)
-        assert crowd.copies().min() == 1 and crowd.needless_copies()[3 * PER_S :].mean() < 1.02
 
     simulate(scenario, 0)

@@ -50,8 +50,9 @@ from skywatch.live.ingest.jobs import Jobs
 from skywatch.live.ingest.peers import reports as peers
 from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.peers.gossip import Gossip
-from skywatch.live.ingest.recording import spares
+from skywatch.live.ingest.recording import sifting, spares
 from skywatch.live.ingest.recording.holding import Holding
+from skywatch.live.ingest.recording.ledger import Ledger
 from skywatch.live.ingest.recording.parcels import LostError, Parcels
 from skywatch.live.ingest.recording.receipts import receipts_for
 from skywatch.live.ingest.recording.recorder import Outlet, Recorder
@@ -81,6 +82,7 @@ _REPORT_TICKS = 5
 _EARLY_S = 0.03
 """By which a node that is not well reads before the others. They then get in the same tick all that
 it got, so it need keep no copy for being the first read."""
+_MOST_ON_LOOP = 150_000  # receptions in an entry. Encoding more would hold up the next sweep.
 _TIMER_S = 0.004  # more than a timer is usually off by
 
 FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
@@ -105,6 +107,7 @@ def warm() -> None:
     decode_batch(encode_entry(Header(0.0, 0.0, 0, 0), batch._replace(receptions=receptions), 1))
     receipts_for(receptions, np.zeros(1, bool), np.zeros(0))
     spares.warm()
+    sifting.warm()
 
 
 class _Taken(NamedTuple):
@@ -141,7 +144,7 @@ class _Ingest:
         self, node: Node, taken: _Taken | None, holding: Holding, headroom: Headroom
     ) -> None:
         self._node, self._taken, self._headroom = node, taken, headroom
-        self._feeders = Feeders()
+        self._feeders, bus = Feeders(), node.store.bus
         self._batcher = Batcher(node.spec.index, node.registry.row_behind)
         self._gossip = Gossip(node.spec.index, node.domain, self._feeders, self._batcher)
         self._slices: SliceServer | None = None  # while it writes its log
@@ -149,7 +152,11 @@ class _Ingest:
         self._recorder = Recorder(outlet, last, holding, node.newest_layout.tick_s, node.now())
         self._recorder.stands_in = not node.spec.ports
         self._spares = self._recorder.spares
-        self._courier = Courier(node.store.bus, node.spec.index, self._spares, self._machine_of)
+        ledger, layout = Ledger(node.data_dir / "receipts"), node.newest_layout
+        self._courier = Courier(bus, node.spec.index, self._spares, ledger, self._machine_of)
+        self._courier.expect(
+            n.index for n in layout.with_role(Role.INGEST) if n.ports or layout.lost
+        )
         self._lease, self._tenure = Lease(node, lambda: -math.inf), Tenure(node)
         self._jobs = Jobs(self._note_failure)
         self._failure: BaseException | None = None
@@ -182,6 +189,7 @@ class _Ingest:
             self._holding = jobs.start(self._recorder.hold_while_slow())
             for job in (
                 self._courier.run(),
+                self._recorder.sift_backlogs(self._courier.ask),
                 self._stand_aside_while_lent(),
                 self._notice_cuts(),
                 self._doubt_registry_while_cut_off(),
@@ -308,7 +316,6 @@ class _Ingest:
         self._has_thawed = uptime() - self._swept_at > LIVE_S
         if self._has_thawed:
             await self._learn_who_may_feed()
-            await self._courier.catch_up()
         began, self._swept_at = now(), uptime()
         through = math.floor((began + lead_s) / TICK_S + 0.05) * TICK_S
         sweep = self._feeders.sweep(resting := self._resting(through))
@@ -410,7 +417,7 @@ class _Ingest:
         self._recorder.shards = layout.shards
         self._recorder.every_s = layout.tick_s  # all logs must change together
         self._recorder.pace = self._headroom.pace(layout.shards, through - layout.tick_s)
-        self._recorder.owed_from = self._courier.owed_from
+        self._recorder.may_get_receipts = self._courier.may_get_receipts
         batch = self._batcher.cut(sweep, now)
         records = self._node.store.bus.connected and self._recorder.ticks_behind <= SLOW_TICKS
         (awaited := self._awaited).note_sweep(sweep, batch, records=records)
@@ -543,7 +550,14 @@ class _Ingest:
             return
         self._gossip.peers.domain = self._node.domain
         self._courier.hear(heard, self._batcher.feeds.all_open()[1])
-        report = self._gossip.exchange(heard, self._node.now(), health)
+        now = self._node.now()
+        report = replace(
+            self._gossip.exchange(heard, now, health),
+            holds_from=min(
+                self._recorder.holds_from, math.inf if self._stance.is_stopping else now
+            ),
+            has_receipts=self._courier.has_receipts,
+        )
         self._awaited.spools.hear(
             [report, *(each for each in heard if each.ingest != report.ingest)]
         )
@@ -557,8 +571,12 @@ class _Ingest:
             await self._learn_who_may_feed()
         batch = self._revocations.unjudged(batch)
         shards = node.newest_layout.shards
-        receptions = numbered(batch.receptions, header.first_id, shards)
-        payload = encode_entry(header, batch._replace(receptions=receptions), shards)
+
+        def encode() -> bytes:
+            receptions = numbered(batch.receptions, header.first_id, shards)
+            return encode_entry(header, batch._replace(receptions=receptions), shards)
+
+        payload = await asyncio.to_thread(encode) if header.count > _MOST_ON_LOOP else encode()
         number = await self._taken.writer.append(payload)
         self._slices.add(number, payload)
         self._courier.send(batch.receptions)

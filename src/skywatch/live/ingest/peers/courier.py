@@ -1,125 +1,115 @@
-"""Takes each receipt to the node that has its receiver's other connection.
+"""Takes receipts to the nodes that have their receivers' other connections.
 
-Those that get no answer are kept, so that a node can drop its backlog when it returns. New ones do
-not queue behind them, or it would meanwhile record every live copy too.
+Each is sent once, for live copies. A node that has a backlog asks for those of each stretch as it
+gets there, so it stores none, and neither a lost message nor its restart costs it any.
 """
 
 import asyncio
 import contextlib
 import math
-import operator
-from bisect import insort
-from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from typing import Final, NamedTuple
 
 import numpy as np
+import zstandard
 from numpy.lib.recfunctions import require_fields
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.records import join
 from skywatch.live.ingest.peers.reports import Report
-from skywatch.live.ingest.recording.receipts import (
-    FIRST,
-    KEPT_MINUTES,
-    RECEIPT,
-    SECOND,
-    SHELVED_MINUTES,
-    UNDATED_RECEIPT,
-    UNWELL,
-    receipts_for,
-)
+from skywatch.live.ingest.recording.ledger import Ledger, unpack_receipts
+from skywatch.live.ingest.recording.receipts import FIRST, RECEIPT, SECOND, UNWELL, receipts_for
+from skywatch.live.ingest.recording.sifting import MARGIN_S
 from skywatch.live.ingest.recording.spares import Spares
-from skywatch.storage.log import Bus
+from skywatch.storage.log import Bus, Message
 
-_SUBJECTS: Final = {RECEIPT: "dated-receipts.{}", UNDATED_RECEIPT: "receipts.{}"}
-_FORMAT: Final = "receipts/1"
-_SPAN_S, _MOST_AT_ONCE = 3.0, 32_000  # of one delivery
-_ANSWER_S: Final = 1.0
-_PATIENCE_S: Final = 5.0  # links are full during a repair, and sending again would add to that
-_OLD_S: Final = 2 * _PATIENCE_S  # no new delivery takes this long, so these were kept
+LONGEST_CUT_S: Final = 3600.0
+"""Receipts are kept for a node that has been silent for up to this long."""
+LONGEST_KEPT_S: Final = 2 * LONGEST_CUT_S
+WAITING_SHARE: Final = 0.1
+"""Of a stretch's age, that it waits for receipts. A long backlog has the most to gain by them."""
+
+_DELIVERIES: Final = "dated-receipts.{}"
+_ASKS: Final = "kept-receipts.{}"
+_FORMAT, _ASK_FORMAT = "receipts/1", "stretches/1"
+_ANSWER_S: Final = 5.0  # links are full during a repair, and asking again would add to that
+_LEAST_WAIT_S, _MOST_WAIT_S = 0.5, 15.0
 _NOBODY: Final = -1
-_MADE: Final = operator.itemgetter(0)
 
 
 class _Delivery(NamedTuple):
     sender: int
     receipts: Array
-    has_more: bool
+    has_more: bool = False  # only ever from 0.6, which sends its old receipts unasked
 
 
-class _Debt(NamedTuple):
-    paid_until: float  # the latest server time of the old receipts that have come
-    paid_at: float  # by the event loop's clock
+@dataclass
+class _Peer:
+    """As it last reported."""
+
+    attached: Array | None  # a bit for each receiver; None if it may have any
+    holds_from: float
+    has_receipts: bool
+    heard_at: float  # by the event loop's clock
 
 
 class Courier:
     def __init__(
-        self, bus: Bus, ingest: int, spares: Spares, machine_of: Callable[[int], str]
+        self,
+        bus: Bus,
+        ingest: int,
+        spares: Spares,
+        ledger: Ledger,
+        machine_of: Callable[[int], str],
     ) -> None:
-        self._bus, self._ingest, self._spares, self._machine_of = bus, ingest, spares, machine_of
+        self._bus, self._ingest, self._machine_of = bus, ingest, machine_of
+        self._spares, self._ledger = spares, ledger
+        self._peers: dict[int, _Peer] = {}  # the last that was heard comes last
         self._others: Array = np.zeros(0, np.int16)  # by receiver: the other node that it feeds
-        self._unsent: dict[int, deque[tuple[float, Array]]] = {}  # by node, with when each was made
-        self._silent: set[int] = set()  # nodes, which get only knocks
-        self._deliveries = asyncio.TaskGroup()
-        self._owing: dict[int, _Debt] = {}  # of the nodes that last said that they had more
-        self._older: dict[int, bool] = {}  # by node: whether it knows only undated receipts
-        self._heard = asyncio.Event()
+        self._unanswered_from: dict[int, float] = {}  # by node
+        self._tasks, self._now = asyncio.TaskGroup(), asyncio.get_running_loop().time
+
+    def expect(self, nodes: Iterable[int]) -> None:
+        """Until each is heard it may have receipts, and may need those that an earlier run kept."""
+        attached, holds_from = (None, 0.0) if self._ledger else (np.zeros(0, np.uint8), math.inf)
+        for node in {*nodes} - {self._ingest}:
+            self._peers[node] = _Peer(attached, holds_from, True, self._now())
 
     async def run(self) -> None:
         """Until it is cancelled. Start it before the first `send`."""
-        async with self._deliveries:
-            for subject in _SUBJECTS.values():
-                self._deliveries.create_task(self._listen(subject.format(self._ingest)))
-            await asyncio.Future()
-
-    async def _listen(self, subject: str) -> None:
-        async with self._bus.subscribe(subject) as inbox:
-            async for message in inbox:
-                sender, receipts, has_more = unpack(_FORMAT, message.data, _Delivery)
-                receipts = require_fields(receipts, RECEIPT)
-                self._spares.hear(receipts, _leads(sender, self._ingest, receipts))
-                self._note_debt(sender, receipts, has_more=has_more)
-                self._heard.set()
-                if not self._bus.slow:  # or more would come over a link that is full
-                    await self._bus.publish(message.reply, b"")
-
-    def _note_debt(self, sender: int, receipts: Array, *, has_more: bool) -> None:
-        latest = float(receipts["time"].max(initial=0.0))
-        is_old = len(receipts) > 0 and latest < self._spares.through - _OLD_S
-        now = asyncio.get_running_loop().time()
-        if not has_more:
-            self._owing.pop(sender, None)
-        elif is_old or sender not in self._owing:
-            self._owing[sender] = _Debt(latest * is_old, now)
+        async with self._tasks, self._bus.subscribe(_ASKS.format(self._ingest)) as asks:
+            self._tasks.create_task(self._listen())
+            self._tasks.create_task(self._tidy())
+            async for message in asks:
+                self._tasks.create_task(self._answer(message))
 
     @property
-    def owed_from(self) -> float:
-        """More receipts are coming for what this node read after then."""
-        since = asyncio.get_running_loop().time() - _PATIENCE_S
-        debts = (each for each in self._owing.values() if each.paid_at > since)
-        return min((each.paid_until for each in debts), default=math.inf)
+    def has_receipts(self) -> bool:
+        """Or may have by the time that it is asked."""
+        return bool(self._ledger) or bool(np.any(self._others != _NOBODY))
 
-    async def catch_up(self) -> None:
-        """Give the receipts that were kept for this node a moment to come."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_ANSWER_S):
-                while self._owing:
-                    self._heard.clear()
-                    await self._heard.wait()
+    @property
+    def may_get_receipts(self) -> bool:
+        return any(each.has_receipts for each in self._peers.values())
 
     def hear(self, reports: list[Report], own: Array) -> None:
         """`own` are the receivers that feed this node. A silent node keeps those that it had."""
+        for each in (each for each in reports if each.ingest != self._ingest):
+            self._peers.pop(each.ingest, None)
+            told = each.attached, each.holds_from, each.has_receipts
+            self._peers[each.ingest] = _Peer(*told, self._now())
+        since = self._now() - LONGEST_CUT_S
+        self._peers = {node: each for node, each in self._peers.items() if each.heard_at > since}
         more = max(int(own.max(initial=-1)) + 1 - len(self._others), 0)
         others = self._others = np.pad(self._others, (0, more), constant_values=_NOBODY)
-        for report in reports:
-            self._older[report.ingest] = report.time is None
-            if report.ingest != self._ingest and report.attached is not None:
-                others[others == report.ingest] = _NOBODY
-                bits = np.unpackbits(report.attached)
-                named = own[own < len(bits)]
-                others[named[bits[named] > 0]] = report.ingest
+        others[own] = _NOBODY
+        for node, peer in self._peers.items():
+            bits = peer.attached
+            others[
+                own if bits is None else own[np.unpackbits(bits, count=len(others))[own] > 0]
+            ] = node
 
     def send(self, recorded: Array) -> None:
         """Call it only once these receptions are committed."""
@@ -129,67 +119,67 @@ class Courier:
         nodes = self._others[receipts["receiver"]]
         leads = _leads(self._ingest, nodes, receipts)
         receipts["rank"] = np.where(leads, FIRST, SECOND) if self._spares.is_well else UNWELL
+        self._ledger.add(receipts)
         for node in np.flatnonzero(np.bincount(nodes)).tolist():
-            self._deliveries.create_task(self._deliver(node, receipts.compress(nodes == node)))
+            answers = self._unanswered_from.setdefault(node, self._now()) > self._now() - _ANSWER_S
+            self._tasks.create_task(
+                self._deliver(node, receipts.compress((nodes == node) & answers))
+            )
+
+    async def ask(self, stretches: Array) -> Array:
+        """Returns the receipts that other nodes have for them, as far as they say in time."""
+        if not len(stretches):
+            return np.zeros(0, RECEIPT)
+        age_s = self._spares.through - float(np.median(stretches["first"] + MARGIN_S))
+        wait_s = min(max(WAITING_SHARE * age_s, _LEAST_WAIT_S), _MOST_WAIT_S)
+        data = zstandard.compress(pack(_ASK_FORMAT, stretches), 1)
+        nodes = [node for node, each in self._peers.items() if each.has_receipts]
+        answers = await asyncio.gather(*(self._ask(node, data, wait_s) for node in nodes))
+        return await asyncio.to_thread(lambda: join([*map(unpack_receipts, answers)], RECEIPT))
+
+    async def _ask(self, node: int, data: bytes, wait_s: float) -> bytes:
+        """One that does not answer is left out until it is heard again."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait_s + self._bus.round_trip_s):
+                while (answer := await self._request(_ASKS, node, data)) is None:
+                    await asyncio.sleep(_LEAST_WAIT_S / 2)  # it may have failed at once
+                return answer
+        if peer := self._peers.get(node):
+            peer.has_receipts = False
+        return b""
+
+    async def _answer(self, message: Message) -> None:
+        stretches = unpack(_ASK_FORMAT, zstandard.decompress(message.data), np.ndarray)
+        await self._bus.publish(message.reply, await self._ledger.find(stretches))
+
+    async def _tidy(self) -> None:
+        while True:
+            await asyncio.sleep(1.0)
+            if now := self._spares.through:
+                needed = min((each.holds_from for each in self._peers.values()), default=now)
+                await self._ledger.tidy(max(needed, now - LONGEST_KEPT_S), now)
+
+    async def _listen(self) -> None:
+        async with self._bus.subscribe(_DELIVERIES.format(self._ingest)) as inbox:
+            async for message in inbox:
+                sender, receipts, _ = unpack(_FORMAT, message.data, _Delivery)
+                receipts = require_fields(receipts, RECEIPT)
+                self._spares.hear(receipts, _leads(sender, self._ingest, receipts))
+                if not self._bus.slow:  # or more would come over a link that is full
+                    await self._bus.publish(message.reply, b"")
 
     async def _deliver(self, node: int, receipts: Array) -> None:
-        made = asyncio.get_running_loop().time()
-        if node in self._silent or not await self._hand_over(node, receipts, node in self._unsent):
-            self._silent.add(node)
-            if node not in self._unsent:
-                self._unsent[node] = deque()
-                self._deliveries.create_task(self._deliver_unsent(node))
-            insort(self._unsent[node], (made, receipts), key=_MADE)
+        data = pack(_FORMAT, _Delivery(self._ingest, receipts))
+        if await self._request(_DELIVERIES, node, data) is not None:
+            self._unanswered_from.pop(node, None)
 
-    async def _deliver_unsent(self, node: int) -> None:
-        unsent, now = self._unsent[node], asyncio.get_running_loop().time
-        answered = now()
-        while unsent and answered > now() - 60 * KEPT_MINUTES:
-            if unsent[0][0] < now() - 60 * SHELVED_MINUTES:
-                unsent.popleft()
-                continue
-            if node in self._silent:
-                knock = self._deliveries.create_task(self._knock(node))
-                await asyncio.wait([knock], timeout=_ANSWER_S)
-                await asyncio.sleep(_ANSWER_S / 4 * (node in self._silent))  # it may fail at once
-                continue
-            parts = [unsent.popleft() for _ in _oldest(unsent)]
-            if await self._hand_over(node, join([each for _, each in parts]), bool(unsent)):
-                answered = now()
-            else:
-                self._silent.add(node)
-                for part in parts:
-                    insort(unsent, part, key=_MADE)
-        self._silent.discard(node)
-        if self._unsent.pop(node):
-            self._others[self._others == node] = _NOBODY
-
-    async def _knock(self, node: int) -> None:
-        if await self._hand_over(node, np.zeros(0, RECEIPT), has_more=True):
-            self._silent.discard(node)
-
-    async def _hand_over(self, node: int, receipts: Array, has_more: bool) -> bool:
-        """Returns whether the node answered."""
-        kind = UNDATED_RECEIPT if self._older[node] else RECEIPT
-        data = pack(_FORMAT, _Delivery(self._ingest, require_fields(receipts, kind), has_more))
-        subject, wait_s = _SUBJECTS[kind].format(node), _PATIENCE_S + self._bus.round_trip_s
-        try:
-            await self._bus.request(subject, data, wait_s, at=self._machine_of(node))
-        except TimeoutError:
-            return False
-        return True
+    async def _request(self, subject: str, node: int, data: bytes) -> bytes | None:
+        wait_s, machine = _ANSWER_S + self._bus.round_trip_s, self._machine_of(node)
+        with contextlib.suppress(TimeoutError):
+            return await self._bus.request(subject.format(node), data, wait_s, at=machine)
+        return None
 
 
 def _leads(node: int, others: Array | int, receipts: Array) -> Array:
     """Each of two nodes is first for half of the receivers that they share."""
     return np.asarray((others > node) == (receipts["receiver"] % 2 == 1))
-
-
-def _oldest(unsent: deque[tuple[float, Array]]) -> list[Array]:
-    parts, count = [], 0
-    for made, receipts in unsent:
-        if made > unsent[0][0] + _SPAN_S or count > _MOST_AT_ONCE:
-            break
-        parts.append(receipts)
-        count += len(receipts)
-    return parts

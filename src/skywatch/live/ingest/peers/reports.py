@@ -53,6 +53,8 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     time: float | None = None  # at which it was made; an older node does not say
     only_lags: bool = False  # if it wants no more feeders, it has lost none by that
     hubs: dict[str, bool] = {}  # those that are attached, and whether each is sending
+    holds_from: float = math.inf  # it may yet ask for the receipts of what was heard after then
+    has_receipts: bool = False  # and answers those who ask for them
 
 
 def encode_report(report: Report) -> bytes:

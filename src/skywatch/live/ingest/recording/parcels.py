@@ -7,7 +7,7 @@ that are still waiting, so after a crash the log says which of the held ones it 
 If no other node has got ahead, nothing has been judged without the waiting parcels. Entries then
 go through them in order for a while, and each message keeps its place.
 
-Between entries, the oldest parcels are sifted of what other nodes have recorded meanwhile.
+Before an entry takes an old parcel, that is sifted of what other nodes have recorded meanwhile.
 
 It uses no log, no disk and no clock: `recorder.py` does what it decides, and reports back.
 """
@@ -36,11 +36,14 @@ HURRIED_RECEPTIONS: Final = 30_000
 """A log that is held back gets entries until a tick has had this many, which scorers can follow."""
 OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry, at a `pace` of 1. They cost scorers more than live ones."""
-SIFTED_RECEPTIONS: Final = 400_000
-"""More of a backlog, at a time. That takes about 40 ms, for which an entry may have to wait."""
-MOST_LEFT: Final = 3_000_000
-"""Receptions (140 MB) that sifting has left, which stay in memory. Until then it goes on, however
-slowly the shards take them."""
+MOST_OLD: Final = 500_000
+"""In one entry, however little they cost scorers."""
+SIFTED_RECEPTIONS: Final = 1_000_000
+"""In one step (48 MB). Each takes a few turns of the event loop, which are slow on a busy node."""
+MOST_LEFT: Final = 2_000_000
+"""Of what sifting has left, which stays in memory. It then waits for the shards."""
+CARRIED_RECEPTIONS: Final = 200_000
+"""The last of what a step has left go into the next too, since a run may have begun in them."""
 HOLD_AFTER_S: Final = 0.3
 KEPT_IN_MEMORY: Final = 1_000_000
 """Receptions (56 MB) that stay in memory although they are held, in case the disk fails them."""
@@ -51,9 +54,6 @@ EXPOSED_TICKS: Final = 5
 not taken by then, the node is full."""
 REFUSED_TICKS: Final = 150
 """For which a disk that has refused a parcel is not relied on."""
-KNOCKING_TICKS: Final = 50
-"""After a stall, sifting keeps a slow pace for this long, or it would outrun the receipts of nodes
-that have yet to say that they owe any."""
 HUNG_TICKS: Final = 25
 """So it is if the log and the disk are both this far behind, though neither has refused."""
 MOST_WAITING: Final = 80_000_000
@@ -64,7 +64,8 @@ HELD_BYTES: Final = 26
 _PROMPT_TICKS = 2
 _HALF_TICK_S = 0.1
 _UNTOLD_S = 30.0  # before a waiting parcel. Few receivers are in none of those between.
-_LONGEST_RUN = 3  # in parcels
+_CARRIED_PARCELS = 64
+_RUN_WEIGHT = 5  # in receptions, so that a step's receipts fit in a message
 _EXCESS_SAVES = 0.95
 _COUNT, _TIME = attrgetter("count"), attrgetter("time")
 _PARCELS_PER_S = 1_000_000  # far more than any node numbers
@@ -77,8 +78,10 @@ class Parcel:
     cost: int  # to scorers, in old receptions. They skip the excess of a flood.
     receivers: Array  # those whose receptions it has; some may be there twice
     batch: Batch | None  # None while it is only on the disk
+    heard: float  # the first of its receptions
     backlog: bool = False
     held: bool = False
+    taken: bool = False  # for sifting
     sifted: bool = False
     lot: Lot | None = None  # while its receptions may yet be dropped, and no entry takes it
     hold_at: float = math.inf  # a tick, if that may be sooner than its own time suggests
@@ -87,10 +90,9 @@ class Parcel:
     @classmethod
     def of(cls, time: float, batch: Batch, *, backlog: bool) -> Self:
         receivers = np.empty(count := len(batch.receptions), np.int32)
-        receivers = receivers[: _list_receivers(batch.receptions, receivers)].copy()
-        excess = _count_flagged(batch.receptions, EXCESS)
-        cost = count - int(excess * _EXCESS_SAVES)
-        return cls(time, count + len(batch.unplaced), cost, receivers, batch, backlog)
+        runs, excess, heard = _survey(batch.receptions, receivers)
+        sizes = count + len(batch.unplaced), count - int(excess * _EXCESS_SAVES)
+        return cls(time, *sizes, receivers[:runs].copy(), batch, heard, backlog)
 
     def keep_only(self, batch: Batch) -> None:
         """Its file stays whole."""
@@ -133,19 +135,17 @@ class Parcels:
         self.shards = 1
         self.spares, self.roster = Spares(), Roster()
         self.pace = 1.0  # of a backlog, as far as the shards have time for it
-        self.owed_from = math.inf  # a backlog from after then waits for receipts that are coming
+        self.may_get_receipts = False  # so old parcels wait to be sifted
         self.holds_all = False  # without giving the log a moment to take it
         self.disk_refuses = False
         self.disk_room = PARTING_BYTES  # as last seen while any parcel was held
         self.every_s = every_s
-        self._sifting_from = math.inf  # the first parcel that the next sifting should shrink
-        self._sifted_ticks = 0  # for which the next entry has waited for sifting
+        self._carried: list[int] = []  # the parcels that the next step of sifting takes again
         self._room = 0  # for old receptions; below 0 if the last parcel taken was too large for it
         self._last = Header(0.0, 0.0, 0, 0)
         self._more_to_come = False
         self._is_stuck = False  # its clock is behind its log, so nothing seems to age
         self._ticks = self._next = 0
-        self._stalled = -KNOCKING_TICKS  # the last tick at which the log was hopelessly behind
         self._refused = -REFUSED_TICKS  # the last tick at which the disk did
         self._unoffered: int | None = None  # while it has yet to see its log: its own first parcel
         self._on_disk: set[int] = set()
@@ -179,7 +179,7 @@ class Parcels:
     def inherit_unread(self, number: int) -> None:
         """It is tried again in its turn, and counts as one reception until then."""
         unread = Parcel.of(0.0, empty_batch(), backlog=True)
-        self._waiting[number] = replace(unread, count=1, batch=None, held=True)
+        self._waiting[number] = replace(unread, count=1, heard=0.0, batch=None, held=True)
 
     def resume(self, last: Header) -> None:
         """Carry on after another writer. The log also shows what became of an entry in flight."""
@@ -222,8 +222,6 @@ class Parcels:
         self._follow_lots()
         if self.disk_refuses:
             self._refused = self._ticks
-        if self.ticks_behind > HUNG_TICKS and not self.is_held_back:
-            self._stalled = self._ticks
         self._ticks += 1
         if self._is_stuck or not self.every_s or self._period_of(through) > self._period_of(before):
             self.is_entry_due = True
@@ -268,9 +266,9 @@ class Parcels:
         return float(min(filter(None, map(_TIME, self._waiting.values())), default=math.inf))
 
     @property
-    def has_just_returned(self) -> bool:
-        """From a stall."""
-        return self._ticks < self._stalled + KNOCKING_TICKS
+    def holds_from(self) -> float:
+        """When the first of the backlog was heard."""
+        return min((each.heard for _, each in self._old()), default=math.inf)
 
     @property
     def has_seen_log(self) -> bool:
@@ -376,14 +374,15 @@ class Parcels:
         through, chosen = self._next_through(), {}
         self.is_held_back = through < self.through
         earned = math.ceil(OLD_RECEPTIONS * self.shards * self.pace)
-        is_slow = self.ticks_behind - self._sifted_ticks > _PROMPT_TICKS
-        self._room = min(self._room, 0) + (earned // 4 if is_slow else earned)
+        self._room = min(self._room, 0) + earned // (4 if self.ticks_behind > _PROMPT_TICKS else 1)
+        is_sifting = self._sifts and not all(each.sifted for _, each in self._old())
         for number, parcel in self._waiting.items():
-            is_fresh, has_room = parcel.is_fresh(through), self._room > 0
-            is_ripe = number < self._sifting_from and parcel.time < self.owed_from
-            if parcel.is_due(through) and (is_fresh or (has_room and is_ripe)):
-                chosen[number] = parcel
-                self._room -= 0 if is_fresh else parcel.cost
+            if (is_fresh := parcel.is_fresh(through)) or self._room > 0:
+                is_ripe = not is_sifting or (parcel.sifted and number not in self._carried)
+                if parcel.is_due(through) and (is_fresh or is_ripe):
+                    chosen[number] = parcel
+                    cost = max(parcel.cost, parcel.count * earned // MOST_OLD)
+                    self._room -= 0 if is_fresh else cost
         return Plan(through, chosen, dict(self._waiting), self._next)
 
     def make_entry(self, plan: Plan, fetched: dict[int, Batch | None]) -> tuple[Header, Batch]:
@@ -418,54 +417,45 @@ class Parcels:
         return self.ticks_behind
 
     def end_turn(self, ticks: int) -> None:
-        self._sifted_ticks = 0
         self._ticks_held_back = (self._ticks_held_back + 1) * self.is_held_back
         self.ticks_behind = self.ticks_behind - ticks if self.is_entry_due else 0
 
-    def note_sifted(self, ticks_behind: int) -> None:
-        """The log was that far behind as sifting began, and is not to blame for the rest."""
-        self._sifted_ticks = self.ticks_behind - ticks_behind
-
-    def to_sift(self, *, is_first: bool) -> dict[int, Parcel]:
-        """The next unsifted parcels, and again some of what is left of the others.
-
-        That is the last of it, in which a run may have begun. If this `is_first` since an entry,
-        so is the first of it, for which receipts may have come meanwhile.
-        """
-        self._sifting_from = math.inf
-        if self.is_held_back or not self.spares.has_receipts:
-            return {}
-        waiting, chosen = self._waiting, dict[int, Parcel]()
-        left = [number for number, parcel in waiting.items() if parcel.sifted]
-        room = SIFTED_RECEPTIONS * (sum(waiting[n].count for n in left) < MOST_LEFT)
-        again = SIFTED_RECEPTIONS // 2 * is_first
+    def take_for_sifting(self) -> dict[int, Parcel]:
+        """The next step. There is none while the log is stalled, and so perhaps out of reach."""
+        chosen: dict[int, Parcel] = {}
+        left = sum(each.count for each in self._waiting.values() if each.sifted)
+        room = SIFTED_RECEPTIONS * (
+            self._sifts and left < MOST_LEFT and self.ticks_behind < HUNG_TICKS
+        )
         for number, parcel in self._old():
-            if parcel.time >= self.owed_from:
-                self._sifting_from = min([*chosen, number][-1 - _LONGEST_RUN :])
+            if room <= 0:
                 break
-            if parcel.sifted and (again > 0 or number in left[-_LONGEST_RUN:]):
-                chosen[number], again = parcel, again - parcel.count
-            elif not parcel.sifted:
-                if room <= 0:
-                    break
-                chosen[number], room = parcel, room - parcel.count
+            if not parcel.taken:
+                chosen[number], parcel.taken = parcel, True
+                room -= parcel.count + _RUN_WEIGHT * len(parcel.receivers)
         return chosen
 
-    def sift(self, batches: dict[int, Batch]) -> None:
-        """Drops what other nodes have recorded from these, which `to_sift` chose."""
-        old = self._waiting
-        before = [batch.receptions for batch in batches.values()]
-        after = self.spares.sift_backlog(before)
-        has_more = any(number not in batches for number, _ in self._old())
-        if 4 * sum(map(len, after)) < 3 * sum(map(len, before)) and has_more:
-            new = [number for number in batches if not old[number].sifted]
-            self._sifting_from = min([self._sifting_from, *new])
-        for (number, batch), receptions in zip(batches.items(), after, strict=True):
-            old[number].keep_only(batch._replace(receptions=receptions))
-            old[number].sifted = True
+    def carried(self) -> dict[int, Batch]:
+        waiting = self._waiting
+        return {n: batch for n in self._carried if n in waiting and (batch := waiting[n].batch)}
+
+    def note_sifted(self, step: dict[int, Parcel], left: dict[int, Batch]) -> None:
+        """One that the disk did not give is tried again for its entry."""
+        for parcel in step.values():
+            parcel.sifted = True
+        self._carried, room = [], CARRIED_RECEPTIONS
+        for number in sorted(left.keys() & self._waiting.keys(), reverse=True):
+            self._waiting[number].keep_only(left[number])
+            if room > 0 and len(self._carried) < _CARRIED_PARCELS:
+                self._carried.append(number)
+                room -= self._waiting[number].count
+
+    @property
+    def _sifts(self) -> bool:
+        return self.may_get_receipts and not self.is_held_back
 
     def _old(self) -> Iterator[tuple[int, Parcel]]:
-        return (each for each in self._waiting.items() if not each[1].is_fresh(self.through))
+        return (each for each in self._waiting.items() if each[1].is_old(self.through))
 
     def _period_of(self, through: float) -> float:
         return (through + 0.01) // self.every_s
@@ -515,13 +505,17 @@ def _count_flagged(receptions: Array, flags: int) -> int:
 
 
 @kernel
-def _list_receivers(receptions: Array, receivers: Array) -> int:
-    """Lists the receiver of each run, and returns how many runs there are."""
-    count, last = 0, -1
-    for reception in receptions:
-        receivers[count] = reception.receiver
-        count, last = count + (reception.receiver != last), reception.receiver
-    return count
+def _survey(receptions: Array, receivers: Array) -> tuple[int, int, float]:
+    """Lists each run's receiver. Returns the number of runs, the excess, and the first hearing."""
+    count, last, excess, heard = 0, -1, 0, math.inf
+    for copy in receptions:
+        receivers[count] = copy.receiver
+        count, last = count + (copy.receiver != last), copy.receiver
+        excess, heard = (
+            excess + (copy.flags & EXCESS != 0),
+            min(heard, copy.server_time - copy.lag_s),
+        )
+    return count, excess, heard
 
 
 def _ranges(numbers: list[int]) -> list[int]:

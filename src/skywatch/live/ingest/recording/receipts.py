@@ -6,7 +6,6 @@ whoever finds the same run in its own connection may drop it, but for copies tha
 See journal/spares.md.
 """
 
-import math
 from itertools import accumulate, pairwise
 from typing import Final, NamedTuple
 
@@ -14,24 +13,14 @@ import numpy as np
 
 from skywatch.base.cache import prefetch
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.base.records import dealt
 from skywatch.core.intake import keyed
 from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import CLOCKED, EXCESS, TURN
 
-KEPT_MINUTES: Final = 12
-"""For a node that takes none meanwhile."""
-SHELVED_MINUTES: Final = 20
-"""The longest that either node keeps one, until the backlog gets to it."""
-MOST_SHELVED: Final = 16_000_000
-"""Receipts (510 MB) that have yet to find their runs."""
-CURRENT_S: Final = 10.0
-"""A receipt is in the hash table for one or two such spells."""
-
 UNWELL, SECOND, FIRST = range(1, 4)
 """The rank of a receipt's maker for its receiver. A node waits only for a higher one."""
 
-UNDATED_RECEIPT = np.dtype(
+RECEIPT = np.dtype(
     [
         ("key", "i8"),
         ("sum", "i8"),
@@ -39,15 +28,15 @@ UNDATED_RECEIPT = np.dtype(
         ("count", "i2"),  # 0 once it is used
         ("rank", "u1"),
         ("age", "u1"),  # see `Receipts.age`
+        ("time", "f8"),  # its run's server time
+        ("second", "i8"),  # in which its first reception was heard, however late that was read
     ],
     align=True,
 )
-RECEIPT = np.dtype([*UNDATED_RECEIPT.descr, ("time", "f8")], align=True)
-"""With its run's server time, or 0 from an older node."""
 
 _KEY_BITS: Final = (1 << 62) - 1  # the compiler assumes that no sum overflows
 _LONGEST_RUN: Final = 4096
-_BREAK_S: Final = 1.0
+_LONGEST_RUN_S: Final = 1.0
 _SOONER_S: Final = 0.1  # half a tick: nodes read at the same ticks, so this tells an earlier read
 _SMALLEST_TABLE: Final = 1 << 12
 _ROWS_PER_BYTE: Final = 2  # so at most one bit in eight is set
@@ -84,13 +73,6 @@ def receipts_for(receptions: Array, wanted: Array, twinned: Array) -> Array:
     return receipts.compress(is_proof & ((before_s < 0.0) | (before_s > _TWINS_S)))
 
 
-class _Shelved(NamedTuple):
-    receipts: Array
-    first: float  # of their times
-    last: float
-    until: float
-
-
 class Receipts:
     """Those that other nodes have sent."""
 
@@ -99,42 +81,23 @@ class Receipts:
         self._filled = 0  # rows, with the used ones
         self._marks: Array = np.zeros(_SMALLEST_TABLE // _ROWS_PER_BYTE, np.uint8)
         """A bit for each key, by its hash. It fits the processor's cache, as the table does not."""
-        self._shelf: list[_Shelved] = []
         self._latest: Array = np.zeros(0, np.int32)  # by receiver; only `match` uses it
-        self._spell = 0.0
 
-    def __bool__(self) -> bool:
-        return self._filled > 0 or bool(self._shelf)
+    def add(self, receipts: Array) -> None:
+        if 2 * (self._filled + len(receipts)) > len(self._table):
+            self._rebuild(self._filled + len(receipts))
+        keyed.move(receipts, self._table)
+        _mark(receipts, self._marks)
+        self._filled += len(receipts)
 
-    def add(self, receipts: Array, now: float) -> None:
-        is_old = 0.0 < receipts["time"].max(initial=0.0) < now - 2 * CURRENT_S
-        if is_old:
-            self._shelve(receipts, now)
-        else:
-            self._enter(receipts)
+    def age(self) -> None:
+        """An unused one outlasts one call, but not two."""
+        self._table["age"] += 1
+        self._rebuild(0, self._table["age"] < 2)
 
-    def age(self, now: float) -> None:
-        """Call it each tick."""
-        if now // CURRENT_S != self._spell:
-            self._spell, table = now // CURRENT_S, self._table
-            self._shelf = [each for each in self._shelf if each.until > now]
-            table["age"] += 1
-            unused = table.compress((table["count"] > 0) & (table["age"] > 1))
-            spells, which = np.unique(unused["time"] // CURRENT_S, return_inverse=True)
-            for receipts in dealt(unused, which, len(spells)):  # so that they come back apart
-                self._shelve(receipts, now)
-            self._rebuild(0)
-
-    def unshelve(self, parts: list[Array]) -> None:
-        """Make ready for a `match` of old receptions. Minutes may lie between two parts."""
-        firsts, lasts = np.array([_span_of(part) for part in parts]).T
-        firsts, lasts = firsts - CURRENT_S, lasts + _BREAK_S
-        shelf, self._shelf = self._shelf, []
-        for each in shelf:
-            if not each.last or np.any((each.first <= lasts) & (firsts <= each.last)):
-                self._enter(each.receipts)
-            else:
-                self._shelf.append(each)
+    def forget_before(self, seconds: Array, room: int) -> None:
+        """`seconds` are by receiver. It leaves `room` for more."""
+        self._rebuild(room, self._table["second"] >= seconds[self._table["receiver"]])
 
     def match(self, parts: list[Array]) -> list[Matches]:
         """Each connection's receptions must be in its order. Each receipt is used once."""
@@ -151,55 +114,36 @@ class Receipts:
         _match(links, firsts[: _list_marked(links, self._marks, firsts)], self._table, *whole)
         return [Matches(*(each[start:end] for each in whole)) for start, end in edges]
 
-    def _enter(self, receipts: Array) -> None:
-        if 2 * (self._filled + len(receipts)) > len(self._table):
-            self._rebuild(len(receipts))
-        keyed.move(receipts, self._table)
-        _mark(receipts, self._marks)
-        self._filled += len(receipts)
-
-    def _shelve(self, receipts: Array, now: float) -> None:
-        if len(receipts) and sum(len(each.receipts) for each in self._shelf) < MOST_SHELVED:
-            times, receipts["age"] = receipts["time"], 0
-            until = now + 60 * SHELVED_MINUTES
-            self._shelf.append(_Shelved(receipts, float(times.min()), float(times.max()), until))
-
-    def _rebuild(self, more: int) -> None:
-        table = self._table
-        kept = table.compress((table["count"] > 0) & (table["age"] < 2))
-        size = max(4 << (len(kept) + more).bit_length(), _SMALLEST_TABLE)
+    def _rebuild(self, more: int, is_useful: Array | bool = True) -> None:
+        kept = self._table.compress((self._table["count"] > 0) & is_useful)
+        size = max(2 << (len(kept) + more).bit_length(), _SMALLEST_TABLE)
         self._table, self._filled = np.zeros(size, RECEIPT), 0
         self._marks = np.zeros(size // _ROWS_PER_BYTE, np.uint8)
-        self._enter(kept)
-
-
-@kernel
-def _span_of(receptions: Array) -> tuple[float, float]:
-    """From the first hearing to the last read."""
-    first, last = math.inf, -math.inf
-    for copy in receptions:
-        first, last = min(first, copy.server_time - copy.lag_s), max(last, copy.server_time)
-    return first, last
+        self.add(kept)
 
 
 @kernel
 def _make(receptions: Array, wanted: Array, latest: Array, receipts: Array) -> int:
-    """`latest` has each receiver's last row and receipt. `rank` gathers a run's flags."""
+    """`latest` has the first row of each receiver's last run, and its receipt.
+
+    `rank` gathers a run's flags.
+    """
     count = 0
     for row, copy in enumerate(receptions):
         if copy.receiver >= len(wanted) or not wanted[copy.receiver]:
             continue
-        before, place, key = latest[copy.receiver, 0], latest[copy.receiver, 1], _key_of(copy)
-        goes_on = before >= 0 and _follows(receptions[before], copy)
+        first, place, key = latest[copy.receiver, 0], latest[copy.receiver, 1], _key_of(copy)
+        goes_on = first >= 0 and _follows(receptions[first], copy)
         if not goes_on or receipts[place].count == _LONGEST_RUN:
             place, new, count = count, receipts[count], count + 1
             new.key, new.receiver, new.time = key, copy.receiver, copy.server_time
             new.sum = new.count = new.rank = new.age = 0
+            new.second = copy.server_time - copy.lag_s
+            latest[copy.receiver, 0], latest[copy.receiver, 1] = row, place
         receipt = receipts[place]
         receipt.sum = (receipt.sum + key) & _KEY_BITS
         receipt.count += 1
         receipt.rank |= copy.flags
-        latest[copy.receiver, 0], latest[copy.receiver, 1] = row, place
     return count
 
 
@@ -278,11 +222,11 @@ def _share_connection(one: Record, other: Record) -> bool:
 
 
 @inner
-def _follows(before: Record, copy: Record) -> bool:
-    """The backlog of a read and its live receptions may be in one entry, and are no run."""
-    apart_s = abs(copy.lag_s - before.lag_s)
-    is_same_read = copy.server_time == before.server_time
-    return _share_connection(before, copy) and is_same_read and apart_s < _BREAK_S
+def _follows(first: Record, copy: Record) -> bool:
+    """A long read is several runs, since another node finds a run only if it has all in hand."""
+    apart_s = abs(copy.lag_s - first.lag_s)
+    is_same_read = copy.server_time == first.server_time
+    return _share_connection(first, copy) and is_same_read and apart_s < _LONGEST_RUN_S
 
 
 @inner

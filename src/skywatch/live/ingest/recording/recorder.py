@@ -1,20 +1,24 @@
 """Takes parcels to the reception log and to the disk, as `parcels.py` decides."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import NamedTuple
 
 import structlog
 from prometheus_client import Counter, Gauge
 
+from skywatch.base.jit import Array
 from skywatch.core.intake.records import Batch
 from skywatch.formats.receptions import Header, next_parcel
 from skywatch.live.ingest.recording.holding import Holding
 from skywatch.live.ingest.recording.parcels import PARTING_BYTES, Parcel, Parcels
+from skywatch.live.ingest.recording.sifting import Sifter, Wanted
 from skywatch.live.ingest.recording.spares import Lot
 
 _HELD_AT_ONCE = 8  # so that a slow disk syncs them together
-_SIFTINGS = 5  # after one entry, at most. They take about half of the time to the next.
+_STEPS_AHEAD = (
+    1  # that wait for their receipts, between the one being read and the one being sifted
+)
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
 WAITING = Gauge("skywatch_receptions_waiting", "Receptions read and not yet committed")
@@ -25,6 +29,14 @@ _log = structlog.get_logger()
 class Outlet(NamedTuple):
     commit: Callable[[Header, Batch], Awaitable[None]]
     quiet: Callable[[float], Awaitable[None]]  # says that there is nothing to commit up to a time
+
+
+class _Step(NamedTuple):
+    parcels: dict[int, Parcel]
+    batches: dict[int, Batch]  # of those that the disk gave
+    sifter: Sifter
+    wanted: Wanted
+    receipts: Awaitable[Array]
 
 
 class Recorder(Parcels):
@@ -43,6 +55,7 @@ class Recorder(Parcels):
         super().__init__(every_s)
         self._outlet, self._holding = outlet, holding
         self._entry_due, self._may_hold = asyncio.Event(), asyncio.Event()
+        self._committed = asyncio.Event()
         if last:
             unused = max([next_parcel(last) - 1, *holding.numbers()]) + 1
             holding.convert_first_format(last.through, unused)
@@ -78,22 +91,44 @@ class Recorder(Parcels):
             else:
                 await self._outlet.quiet(self.through)
             self.end_turn(ticks)
-            ticks = self.ticks_behind
-            await self._sift_until_entry_is_due()
-            self.note_sifted(ticks)
+            self._committed.set()
 
-    async def _sift_until_entry_is_due(self) -> None:
-        for turn in range(1 if self.has_just_returned else _SIFTINGS):
-            chosen = self.to_sift(is_first=not turn)
-            is_last = all(parcel.sifted for parcel in chosen.values())
-            fetched = await self._fetch(chosen)
-            if batches := {number: batch for number, batch in fetched.items() if batch}:
-                self.sift(batches)
-            if is_last or len(batches) < len(chosen):
-                return
-            await asyncio.sleep(0)
-            if self.is_entry_due:
-                return
+    async def sift_backlogs(self, ask: Callable[[Array], Coroutine[None, None, Array]]) -> None:
+        """In threads, so that it takes idle cores and not live traffic's. `ask` gets receipts."""
+        sifter, steps = None, asyncio.Queue[_Step](_STEPS_AHEAD)
+
+        async def begin(parcels: dict[int, Parcel], sifter: Sifter) -> _Step:
+            known = {number: parcel.batch for number, parcel in parcels.items()}
+            batches, wanted = await asyncio.to_thread(self._read_for, sifter, known)
+            return _Step(parcels, batches, sifter, wanted, tasks.create_task(ask(wanted.stretches)))
+
+        async def end_each() -> None:
+            while True:
+                await self._sift(await steps.get())
+
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(end_each())
+            while await self._committed.wait():
+                self._committed.clear()
+                sifter = sifter if self.has_backlog else None
+                while parcels := self.take_for_sifting():
+                    await steps.put(await begin(parcels, sifter := sifter or Sifter()))
+
+    def _read_for(
+        self, sifter: Sifter, known: dict[int, Batch | None]
+    ) -> tuple[dict[int, Batch], Wanted]:
+        batches = {number: batch for number, batch in self._read(known, set()).items() if batch}
+        return batches, sifter.wanted([each.receptions for each in batches.values()], self.through)
+
+    async def _sift(self, step: _Step) -> None:
+        receipts = await step.receipts
+        if batches := dict(sorted((self.carried() | step.batches).items())):
+            parts = [batch.receptions for batch in batches.values()]
+            left, latest = await asyncio.to_thread(step.sifter.sift, parts, step.wanted, receipts)
+            self.spares.note_dropped(latest)
+            for number, receptions in zip([*batches], left, strict=True):
+                batches[number] = batches[number]._replace(receptions=receptions)
+        self.note_sifted(step.parcels, batches)
 
     async def hold_while_slow(self) -> None:
         reserved = False
@@ -140,9 +175,7 @@ class Recorder(Parcels):
         RECORDED.inc(header.count)
         return header.count
 
-    async def _fetch(
-        self, parcels: dict[int, Parcel], through: float | None = None
-    ) -> dict[int, Batch | None]:
+    async def _fetch(self, parcels: dict[int, Parcel], through: float) -> dict[int, Batch | None]:
         """Returns None for each that is lost. After an error, the old ones wait their turn.
 
         All are read at one go, since on a busy node each return to the loop may wait for a sweep.
@@ -150,7 +183,7 @@ class Recorder(Parcels):
         batches = {number: parcel.batch for number, parcel in parcels.items()}
         if all(batches.values()):
             return batches
-        fresh = {n for n, each in parcels.items() if through is not None and each.is_fresh(through)}
+        fresh = {n for n, each in parcels.items() if each.is_fresh(through)}
         return await asyncio.to_thread(self._read, batches, fresh)
 
     def _read(self, batches: dict[int, Batch | None], fresh: set[int]) -> dict[int, Batch | None]:

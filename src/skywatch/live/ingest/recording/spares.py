@@ -15,7 +15,7 @@ import numpy as np
 from prometheus_client import Counter
 
 from skywatch.base.jit import Array, kernel
-from skywatch.base.records import dealt, join
+from skywatch.base.records import join
 from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
 from skywatch.live.ingest.recording.receipts import (
     RECEIPT,
@@ -35,6 +35,8 @@ FORGIVEN_S: Final = 0.5
 a spare until it has had none in time for this long."""
 WATCHED_TICKS: Final = 50
 """With no receipt for this long, a receiver's copies are not looked at."""
+SPELL_S: Final = 10.0
+"""A receipt waits for its copies for one or two of these. `sifting.py` asks for older ones."""
 
 _HALF_TICK_S = 0.1
 
@@ -82,10 +84,6 @@ class Spares:
         self.through, self._ticks = 0.0, 0
 
     @property
-    def has_receipts(self) -> bool:
-        return bool(self._receipts)
-
-    @property
     def missed(self) -> Array:
         """By receiver, while the other node keeps up with it, and so has no use for receipts."""
         missed = self._receivers["missed"]
@@ -98,7 +96,7 @@ class Spares:
 
     def hear(self, receipts: Array, follows: Array | bool = False) -> None:
         """`follows` is whether their maker is first for each one's receiver, all else equal."""
-        self._receipts.add(receipts, self.through)
+        self._receipts.add(receipts)
         is_awaited = (receipts["rank"] > UNWELL) | (follows & (not self.is_well))
         awaited = receipts["time"][is_awaited].max(initial=-math.inf)
         if WAIT_S < self.through + _HALF_TICK_S - awaited < LONG_WAIT_S:
@@ -113,7 +111,8 @@ class Spares:
         Nothing waits of the `hurried` receivers, or with None of any.
         """
         through = tick.through
-        self._receipts.age(through)
+        if through // SPELL_S != self.through // SPELL_S:
+            self._receipts.age()
         if through <= self.through:  # its clock has stepped back, so no wait would end
             hurried, self._passed, self._deferred = None, [], []
         self.through, self._ticks = through, self._ticks + 1
@@ -134,15 +133,10 @@ class Spares:
         uptimes = batch.uptimes.compress(~waits[batch.uptimes["receiver"]])
         return batch._replace(receptions=join([prompt, others]), uptimes=uptimes), overdue
 
-    def sift_backlog(self, parts: list[Array]) -> list[Array]:
-        """What is left of receptions that `sift` has passed, in the order that it did."""
-        self._make_room(*parts)
-        self._receipts.unshelve(parts)
-        left = []
-        for copies, (ranks, _, sooner) in zip(parts, self._receipts.match(parts), strict=True):
-            DROPPED.inc(_note_dropped(copies, dropped := (ranks > 0) & ~sooner, self._receivers))
-            left.append(copies.compress(~dropped))
-        return left
+    def note_dropped(self, latest: Array) -> None:
+        """From a backlog. `latest` has a `receiver` and a `server_time`."""
+        self._make_room(latest)
+        np.maximum.at(self._receivers["dropped"], latest["receiver"], latest["server_time"])
 
     def dropped_until(self, uptimes: Array) -> Array:
         """For each one's receiver. A shard may not yet have read the log that has those copies."""
@@ -217,8 +211,6 @@ def warm() -> None:
     copies["receiver"] = 0, 1
     spares.hear(receipts)
     spares.sift(empty_batch()._replace(receptions=copies), Tick(1.0, 0.2, 0.8), None)
-    spares.sift_backlog([copies])
-    dealt(receipts, np.zeros(1), 1)
 
 
 def _lot_of(copies: Array, tick: Tick, *, is_slow: bool) -> Lot:
