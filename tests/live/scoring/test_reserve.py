@@ -71,3 +71,23 @@ def test_random_faults_break_no_promise(seed, tmp_path):
         await check_replay(cluster)
 
     simulate(scenario, seed, spread=seed % 2 == 1)
+
+
+def test_a_duty_that_moves_between_the_first_two_wakes_no_reserve(tmp_path, monkeypatch):
+    async def load_local(folder, *others):
+        loads.append(folder.name)
+        return await checkpoints.load_local(folder, *others)
+
+    async def scenario(world):
+        cluster = with_a_third(world, tmp_path)
+        await asyncio.sleep(10)
+        loads.clear()
+        await asyncio.sleep(4)
+        assert cluster.active("scorer") == "scorer-0b"
+        await cluster.settle()
+        assert cluster.active("scorer") == "scorer-0a" and "scorer-0c" not in loads
+
+    loads = []
+    monkeypatch.setattr(standby_module, "load_local", load_local)
+    monkeypatch.setattr(standby_module.Standby, "_outpaces_writer", lambda _: 10 < now() < 12)
+    simulate(scenario, 0, spread=True)

@@ -125,7 +125,8 @@ class Scorer:
                         await asyncio.sleep(_POLL_S)
                     following.cancel()
                     node.facts["duty"] = "active"
-                    node.log.info("took over", entry=writer.last, diverged=bool(standby.diverged))
+                    why = {"cause": standby.duty.cause, "diverged": bool(standby.diverged)}
+                    node.log.info("took over", entry=writer.last, **why)
                     earlier = self._shard.ancestors(node.layout.shard_counts)
                     with closing(
                         Routing(node.registry, self._log, node.store, node.now, earlier)

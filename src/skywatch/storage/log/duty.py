@@ -99,6 +99,7 @@ class Duty:
             self._ahead[rank - 1] = _Standby(is_fit=False)
         else:
             self._needed.set()
+        self.cause = ""  # of its last takeover, for the log
         self._epoch = 0  # the highest heard of
         # Each of these doubles a wait, so that rivals cannot duel.
         self._unheard_tenures = 0  # taken since another writer was last heard
@@ -143,6 +144,7 @@ class Duty:
             # A machine that is known to be slow says itself when it is well again.
             well = self._rival and not self._rival.slow and self._silent < RANK_BEATS
             relieving = bool(well) and self._is_outpacing()
+            self.cause = self._cause()
             self._unheard_tenures += 1
             self._short_tenures += 1
             self._rival, self._ahead = None, {}
@@ -163,6 +165,11 @@ class Duty:
             working_s = 0.0 if writer.working_since is None else now - writer.working_since
             was_mute = now < self._mute_at + SILENT_BEATS * self._beat_s
             self._grace.note_deposed(writer.last, working_s, was_mute=was_mute)
+
+    def _cause(self) -> str:
+        if not self._rival or self._silent >= RANK_BEATS:
+            return "stalled" if self._rival and self._rival.stalled else "silent"
+        return "slow" if self._rival.slow else "outpaced" if self._outpacing else "preferred"
 
     def _note_beat(self) -> float:
         """Returns the uptime."""
@@ -238,12 +245,14 @@ class Duty:
         for rank, is_fit in (_CALL.unpack(message.data) for message in calls.drain()):
             ahead[rank] = _Standby(is_fit)
         writer = self._rival.rank if self._rival and not self._silent else None
+        if writer is not None:  # if it is relieved, it is next in line before it can say so
+            ahead[writer] = _Standby(is_fit=False)
         self._ahead = {
             rank: it
             for rank, it in ahead.items()
-            if rank < self._rank and rank != writer and it.silent < SILENT_BEATS + _CALL_BEATS
+            if rank < self._rank and it.silent < SILENT_BEATS + _CALL_BEATS
         }
-        if not self._ahead:
+        if not self._ahead.keys() - {writer}:
             self._needed.set()
         elif self._turn and writer is not None:
             self._needed.clear()
