@@ -218,4 +218,8 @@ async def test_an_aircraft_that_flies_towards_a_jam_is_listed_until_the_jam_is_d
     await expect(page.locator("#event")).to_contain_text("Source95% likely")
     await expect(page.locator("#event #warnings li")).to_have_count(1)
     await page.get_by_role("button", name="Dismiss").click()
+    await expect(page.locator("#event h2")).to_contain_text("dismissed")
+    await expect(page.locator("#event #warnings li")).to_have_count(1)
+    await page.get_by_role("link", name="Now").click()
+    await expect(page.locator("article")).to_contain_text("dismissed")
     await expect(page.locator("#warnings")).to_have_count(0)

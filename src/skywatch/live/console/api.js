@@ -25,6 +25,7 @@ export function secretIn(text) {
 
 export class Api {
   #token;
+  #refusal = null; // of the token, after which nothing more is sent
   #gateways = [new URL(".", location.href).href];
 
   constructor(token, gateways = []) {
@@ -92,7 +93,7 @@ export class Api {
       try {
         await this.#read(gateway, share);
       } catch (error) {
-        if (error.status === 401) throw error;
+        if (error.status === 401) throw (this.#refusal = error);
       }
       if (tabs.following) continue;
       onEvent("ended");
@@ -142,6 +143,7 @@ export class Api {
   }
 
   async #fetch(gateway, path, options) {
+    if (this.#refusal) throw this.#refusal;
     if (/[^!-~]/.test(this.#token)) {
       throw new Refused(
         401,

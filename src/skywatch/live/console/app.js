@@ -51,6 +51,10 @@ const PARTIAL =
 const NOTHING_HEARD =
   "No aircraft is being heard in this region. Its sky may be empty, or its receivers or their feeds may be down.";
 
+const SIGNED_OUT = "Signed out. The picture is out of date.";
+
+export const failed = ({ message }) => `The console has failed, and is not live: ${message}`;
+
 const silent = (since) => performance.now() - since > DOUBT_MS;
 
 export class App {
@@ -68,8 +72,9 @@ export class App {
   #polls = { sent: 0, shown: 0 };
   #wanted = ""; // the text in the search box
   #told = []; // the incidents, as their alerts left them
+  #toldEvents = { area_events: [] };
   #failure = null;
-  #hasStopped = false;
+  #stop = null; // why it no longer follows the cluster
   #page = null;
   #framed = false; // whether the map has been moved to the page's subject
 
@@ -90,19 +95,18 @@ export class App {
     byId("operator").textContent = words.filter(Boolean).join(" · ");
   }
 
-  /** Runs until the token is refused. */
+  /** Follows the cluster until the token is refused. The picture then ages, and the alarm sounds. */
   async run() {
     addEventListener("hashchange", () => this.#route());
     this.#route();
-    const frames = setInterval(() => this.#frame(), FRAME_MS);
+    setInterval(() => this.#frame(), FRAME_MS);
     setInterval(() => this.scope.showTraffic(), SETTLE_MS);
     this.#poll();
     try {
       await this.api.followVerdicts((kind, data) => this.#take(kind, data));
-    } finally {
-      this.#hasStopped = true;
-      clearInterval(frames);
-      Object.assign(byId("link"), { textContent: "Not live", className: "" });
+    } catch (error) {
+      this.#stop = error.status === 401 ? SIGNED_OUT : failed(error);
+      throw error;
     }
   }
 
@@ -114,6 +118,10 @@ export class App {
 
   isLive() {
     return Boolean(this.#status) && this.#hearing() && !this.#trouble();
+  }
+
+  isPartial() {
+    return Boolean(this.#status?.partial);
   }
 
   pointerInPanel() {
@@ -147,23 +155,26 @@ export class App {
     if (kind === "status") [this.#status, this.#heard.status] = [data, performance.now()];
   }
 
+  /** A hidden tab's timers are slowed, but its title and its alarms must not be. */
   async #poll() {
-    while (!this.#hasStopped) await Promise.all([this.load().catch(() => {}), pause(POLL_MS)]);
+    for (;;) {
+      await Promise.all([this.load().catch(() => {}), pause(POLL_MS)]);
+      queueMicrotask(() => this.#frame()); // so that a page's error ends no poll
+    }
   }
 
   /** Reads the incidents, area events and gaps that stand now. */
   async load() {
     const [poll, asked] = [++this.#polls.sent, performance.now()];
-    const [{ incidents, delayed, gateways }, { area_events }, { gaps, ended = [] }] = await Promise.all(
+    const [{ incidents, delayed, gateways }, events, { gaps, ended = [] }] = await Promise.all(
       POLLED.map((path) => this.api.request(path, { timeoutMs: DOUBT_MS })),
     );
     if (poll < this.#polls.shown) return; // it may be from before a mark
     this.#polls.shown = poll;
     if (!delayed) this.#heard.incidents = Math.min(performance.now(), asked + DOUBT_MS);
     if (gateways) this.api.learnGateways(gateways);
-    [this.#told, this.gaps] = [incidents, [...gaps, ...ended]];
-    this.events = new Map(area_events.map((each) => [each.area_event, each]));
-    this.#frame(); // a hidden tab's timers are slowed, but its title must not be
+    [this.#told, this.#toldEvents, this.gaps] = [incidents, events, [...gaps, ...ended]];
+    this.#frame();
   }
 
   #route() {
@@ -179,7 +190,7 @@ export class App {
     document.body.classList.toggle("document", Boolean(this.#page.isDocument));
     document.body.classList.toggle("past", Boolean(this.#page.isOfThePast));
     this.scope.showsTraffic = !this.#page.isOfThePast;
-    this.scope.map.invalidateSize();
+    this.scope.map.invalidateSize(); // now, since the page is about to frame its subject
     if (!kind) this.scope.showAsBefore();
     byId("panel").scrollTop = 0;
     this.#frame();
@@ -195,6 +206,7 @@ export class App {
   }
 
   #delay() {
+    if (this.#stop) return this.#stop;
     if (silent(this.#heard.status)) {
       return "Connection lost. The picture is out of date. Trying every gateway…";
     }
@@ -214,6 +226,8 @@ export class App {
     const incidents = this.#told.map((each) => this.traffic.updated(each));
     this.incidents = new Map(incidents.map((each) => [each.incident, each]));
     this.traffic.keepOnly(this.incidents);
+    const delayed = this.#toldEvents.delayed || Boolean(this.#delay());
+    this.events = new Map(this.#toldEvents.area_events.map((each) => [each.area_event, { ...each, delayed }]));
     this.items = itemsOf(incidents, this.events, this.gaps);
     const subject = (id) =>
       this.incidents.get(id) ?? this.events.get(id) ?? this.gaps.find(({ gap }) => gap === id);
@@ -221,11 +235,10 @@ export class App {
   }
 
   #frame() {
-    if (this.#hasStopped) return;
     this.#update();
     const [trouble, live, news] = [this.#trouble(), this.isLive(), alarmsOf(this.items, this.now())];
     show("banner", trouble);
-    show("notice", !trouble && this.#status?.partial && PARTIAL);
+    show("notice", !trouble && this.isPartial() && PARTIAL);
     show("link", live ? `Live · ${this.#status.lag_s.toFixed(1)} s behind` : "Not live");
     byId("link").className = live ? "live" : "";
     show("clock", utc(this.now()));
@@ -234,9 +247,7 @@ export class App {
     this.waker.take(news, this.items, !this.#delay());
     if (document.hidden) return;
     render(this.#strip.view(news), byId("news"));
-    this.degraded.refresh();
-    this.warnings.refresh();
-    this.#page.refresh?.();
+    for (const part of [this.degraded, this.warnings, this.#page]) part.refresh?.();
     this.#drawPanel();
     const { places, gap } = this.#page.selected?.() ?? {};
     this.coverage.follow(gap, this.items);

@@ -3,7 +3,7 @@
 import { airspaceFacts } from "./airspace.js";
 import { facts, flightLink, html, link, nm, problem, quiet, utc, within } from "./dom.js";
 import { alone, circleOf, isSeen, isStray, phaseOf, titleOf } from "./items.js";
-import { aircraftIn, badge, kindsIn, lastSeen, newcomers, outcome, target } from "./list.js";
+import { aircraftIn, badge, kindsIn, newcomers, outcome, target } from "./list.js";
 import { spanOf } from "./map.js";
 import { markButtons, markNote } from "./marking.js";
 import { withoutFix } from "./no-fix.js";
@@ -12,6 +12,7 @@ import { Resource } from "./resource.js";
 const UNSEEN = {
   quiet: "is not seen just now, and is not yet known to be over",
   unheard: "may go on: its area is no longer heard",
+  unknown: "may go on: its news is delayed",
   ended: "is over",
 };
 
@@ -68,7 +69,7 @@ export class EventPage {
         ["Jamming", jams && !event.merged_into && jamming],
         ["Spoofing", incidents.length > 0 && outcome(item, now)],
         ["Began", utc(event.spoofed_from)],
-        [jams ? "Last seen" : "Last suspect", lastSeen(incidents, event.spoofed_until)],
+        ["Last seen", utc(event.spoofed_until)],
         ["Aircraft", jams ? `${kindsIn(event)}, in all regions` : listed],
         ["Sent to", event.incident_count > 0 && (target(event) || "no one place")],
         ["Struck", within(circleOf(event, "struck"))],

@@ -5,7 +5,7 @@ const FOOT_M = 0.3048;
 /** Takes a decimal comma, and the minus sign of a typeset page. */
 function numberIn(typed) {
   const text = typed.trim().replace(",", ".").replace("−", "-");
-  return /^[-+]?\d+(\.\d*)?$/.test(text) ? Number(text) : NaN;
+  return /^[-+]?(\d+\.?\d*|\.\d+)$/.test(text) ? Number(text) : NaN;
 }
 
 /** `sides` is "NS" or "EW". One of them may stand before or after a figure that has no sign. */

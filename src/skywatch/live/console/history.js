@@ -56,6 +56,7 @@ export class HistoryPage {
     return {
       since,
       incidents,
+      noticed,
       spells: [...spells.values()].filter(({ effect }) => effect !== "spoofed"),
       events: await this.#events(this.#isNarrow ? [area_event?.toLowerCase()] : grouped, noticed),
       gaps: [...all("gaps"), ...all("ended")],
@@ -103,7 +104,7 @@ export class HistoryPage {
     const gaps = found.gaps.map((each) => app.gaps.find(({ gap }) => gap === each.gap) ?? each);
     const byId = new Map(this.#isNarrow ? [] : events.map((each) => [each.area_event, each]));
     const cards = [
-      ...itemsOf(incidents, byId, gaps).map((item) => [item.incidents[0]?.began ?? began(item), card(item, app)]),
+      ...itemsOf(incidents, byId, gaps).map((item) => [began(item), card(item, app)]),
       ...spells.map((spell) => [spell.since, spellCard(spell)]),
     ];
     const [event] = this.#isNarrow ? events : [];

@@ -2,7 +2,7 @@
 
 import { chart } from "./chart.js";
 import { facts, html, level, link, nameOf, nm, offset, place, problem, quiet, utc } from "./dom.js";
-import { alone, goesOn, isOpen, lastSuspect, placesOf } from "./items.js";
+import { alone, goesOn, isOpen, lastSuspect, placesOf, whyOf } from "./items.js";
 import { badge, ending } from "./list.js";
 import { markButtons, markNote } from "./marking.js";
 import { Resource } from "./resource.js";
@@ -51,7 +51,7 @@ export class IncidentPage {
       html("h2", {}, html("span", { class: "address" }, nameOf(incident)), badge(alone(incident))),
       markButtons(alone(incident), app, { besideNote: true }),
       markNote(alone(incident), app),
-      html("p", {}, incident.why),
+      html("p", {}, whyOf(incident)),
       facts([
         ["Address", link({ aircraft }, aircraft.toUpperCase())],
         ["Confidence", incident.confidence],

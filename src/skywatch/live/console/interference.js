@@ -61,12 +61,12 @@ export class InterferencePage {
       return link({ interference: time.slice(0, 10), hour: hour && time.slice(11, 13), ...rest }, words);
     };
     const onchange = ({ target }) => target.value >= "2000" && go({ interference: target.value });
-    const date = { type: "date", key: day, defaultValue: day, onchange };
+    const date = { type: "date", ref: showing(day), onchange };
     const options = ["", ...HOURS].map((value) =>
       html("option", { value, selected: value === hour }, value ? `${value}:00Z` : "All day"),
     );
     const hours = html("select", { onchange: (e) => go({ hour: e.target.value }) }, options);
-    const count = { type: "number", min: 1, max: MOST_DAYS, key: days, defaultValue: days };
+    const count = { type: "number", min: 1, max: MOST_DAYS, ref: showing(days) };
     count.onchange = ({ target }) => go({ days: target.value, hour: "" });
     const bands = Object.entries(BANDS).sort().map(([value, words]) => html("option", { value, selected: value === band }, words));
     const name = `interference-${day}${hour && `T${hour}`}.geojson`;
@@ -94,6 +94,9 @@ export class InterferencePage {
     );
   }
 }
+
+/** A field that is being typed in is left alone. */
+const showing = (value) => (field) => void (field && field !== document.activeElement && (field.value = value));
 
 function pictureOf(answer) {
   const areas = answer.areas.map((area) => ({

@@ -88,6 +88,7 @@ export function phaseOf({ event, gap, incidents }, now) {
   if (!event) return isOpen(incidents[0]) ? null : "closed";
   if (event.state === "ended") return event.ending === "unheard" ? "unheard" : "ended";
   if (isSeen(event, now) || incidents.some((each) => each.exact && goesOn(each, now))) return null;
+  if (event.delayed) return "unknown";
   if (event.unheard) return "unheard";
   return incidents.some((each) => goesOn(each, now)) ? null : "quiet";
 }
@@ -107,6 +108,9 @@ export function isAlarming(item) {
   const { mark, lapsed_mark } = subjectOf(item);
   return !mark && Boolean(item.gap || lapsed_mark || isJamming(item.event) || unseen([item]).length);
 }
+
+/** Its evidence is of one moment, so the distance in that is left out for the present one. */
+export const whyOf = ({ why }) => why.replace(/ (It is out by|The two are) about .*? (or more|apart)\./, "");
 
 /** Both the claims and where the aircraft are heard. */
 export const placesOf = (incidents) =>

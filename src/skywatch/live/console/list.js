@@ -13,6 +13,7 @@ import {
   subjectOf,
   titleOf,
   unseen,
+  whyOf,
 } from "./items.js";
 import { lapse, markButtons } from "./marking.js";
 import { withoutFix } from "./no-fix.js";
@@ -34,20 +35,18 @@ export function ending(incident, now) {
   if (incident.ending === "cleared") return "Cleared: its position was confirmed again.";
   if (incident.ending === "unheard") return "Never cleared: it was no longer heard.";
   if (!isOpen(incident)) return "Closed.";
-  if (!goesOn(incident, now)) return `Last suspect ${lastSeen([incident])}. Not cleared.`;
+  if (!goesOn(incident, now)) return `Last suspect ${lastSeen(incident)}. Not cleared.`;
   return null;
 }
 
 /** Without the verdicts, only the last alert tells, and those come once a minute. */
-export function lastSeen(incidents, atLeast = 0) {
-  const time = utc(Math.max(atLeast, ...incidents.map(lastSuspect)));
-  const rough = incidents.some((each) => isOpen(each) && !each.exact);
-  return rough ? `${time}, or up to a minute later` : time;
-}
+const lastSeen = (incident) => `${utc(lastSuspect(incident))}${incident.exact ? "" : ", or up to a minute later"}`;
 
-/** An event ends when none of its aircraft is suspect, which is also so if they are not heard. */
+/** A victim can stay wrong after its spoofer has stopped, and one that is unheard may not be right. */
 export function outcome({ event, incidents }, now) {
-  if (incidents.some((each) => goesOn(each, now))) return "is still going on";
+  const wrong = aircraftIn(incidents.filter((each) => goesOn(each, now)));
+  if (wrong && event.state === "ended") return `is over, but it has left ${wrong} aircraft spoofed`;
+  if (wrong) return "is still going on";
   const lost = incidents.filter((each) => each.ending !== "cleared" && !each.confirmed);
   if (lost.length)
     return `may go on: ${aircraftIn(lost)} aircraft not cleared, and no longer checked`;
@@ -69,9 +68,9 @@ export function target({ sent_to_lat, sent_to_lon, shift_km, shift_bearing }) {
 
 /** Who has joined an event since a person marked it, or else its newest aircraft. */
 export function newcomers(item, app) {
-  const [{ event, incidents }, phase] = [item, phaseOf(item, app.now())];
-  const last = `Last seen ${lastSeen(incidents, event.spoofed_until)}.`;
-  if (phase === "unheard") return `It may go on. ${last}`;
+  const [{ event }, phase] = [item, phaseOf(item, app.now())];
+  const last = `Last seen ${utc(event.spoofed_until)}.`;
+  if (phase === "unheard" || phase === "unknown") return `It may go on. ${last}`;
   const fresh = !phase && (event.mark ? app.newcomers.of(event) : unseen([item]));
   if (!fresh || !(fresh.length || event.mark)) return last;
   if (!fresh.length) return "No more in this region since.";
@@ -104,6 +103,7 @@ function eventLines(item, app) {
     : "in one area";
   return [
     link({ event: event.area_event }, titleOf(event)),
+    event.near?.replace(/^o/, "O") ?? place(event.struck_lat, event.struck_lon),
     [
       html("b", {}, `${event.aircraft_count ?? aircraftIn(incidents)} aircraft`),
       event.kind === "jamming" ? `: ${kindsIn(event)}` : `, ${where}`,
@@ -119,7 +119,7 @@ function incidentLines(incident, app) {
   return [
     flightLink(incident),
     html("b", {}, present ? `Out by ${present}.` : worst || "How far out is not known."),
-    over ?? html("span", { title: incident.why }, incident.why),
+    over ?? html("span", { title: whyOf(incident) }, whyOf(incident)),
   ];
 }
 

@@ -1,7 +1,7 @@
 // Signing in and out. The tab keeps its token and the gateways' addresses through a reload.
 
 import { Api, secretIn } from "./api.js";
-import { App } from "./app.js";
+import { App, failed } from "./app.js";
 import { byId } from "./dom.js";
 import { ATLAS } from "./map.js";
 import { drawLegend } from "./symbols.js";
@@ -75,11 +75,8 @@ async function main() {
     keepCopy().catch(() => {}); // browsers allow it only over HTTPS and on loopback
     await new App(api, operator).run();
   } catch (error) {
-    if (error.status === 401) {
-      warn("Signed out. The picture is out of date.");
-      return signIn(error.message);
-    }
-    warn(`The console has failed, and is not live: ${error.message}`);
+    if (error.status === 401) return signIn(error.message);
+    warn(failed(error));
     throw error;
   }
 }

@@ -16,18 +16,19 @@ const NauticalScale = L.Control.Scale.extend({
   },
 });
 
+/** Leaflet measures only when the window changes, but text that wraps resizes a map too. */
+export function newMap(element, options) {
+  const map = L.map(element, { renderer: L.canvas({ padding: 0.5 }), zoomAnimation: false, ...options });
+  map.attributionControl.setPrefix("Leaflet").addAttribution("Natural Earth");
+  new ResizeObserver(() => map.invalidateSize()).observe(element);
+  return map;
+}
+
 export function makeMap(element, region) {
   const polygons = polygonsOf(region);
   const middles = polygons.map(([outer]) => middle(outer));
   const centre = middles.reduce((sum, lon) => sum + near(lon, middles[0]), 0) / middles.length;
-  const map = L.map(element, {
-    renderer: L.canvas({ padding: 0.5 }),
-    zoomAnimation: false,
-    zoomSnap: 0.25,
-    minZoom: 2,
-    maxZoom: 13,
-  });
-  map.attributionControl.setPrefix("Leaflet").addAttribution("Natural Earth");
+  const map = newMap(element, { zoomSnap: 0.25, minZoom: 2, maxZoom: 13 });
   new NauticalScale({ imperial: false, position: "bottomright" }).addTo(map);
   const style = { color: "#6f9fd8", weight: 1.2, fillOpacity: 0.05, interactive: false };
   const outline = L.polygon(placed(polygons, centre), style);

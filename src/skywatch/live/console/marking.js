@@ -133,7 +133,7 @@ export function markButtons(item, app, { besideNote = false } = {}) {
     };
     return html("button", { onclick, "aria-disabled": String(Boolean(idle)) }, words);
   };
-  const isSeenTo = mark && !fresh.length && !(item.event && app.newcomers.of(item.event)?.length);
+  const isSeenTo = mark === "acknowledged" && !fresh.length && !(item.event && app.newcomers.of(item.event)?.length);
   const all = item.incidents;
   return html(
     "div",

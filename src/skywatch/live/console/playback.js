@@ -104,7 +104,7 @@ export class PlaybackPage {
     const places = area
       ? [...spanOf(area.lat, area.lon, area.radius_km), [value.sent_to_lat, value.sent_to_lon]]
       : placesOf([{ ...value, ...value.worst }]);
-    return { places, past: { area, ...this.#picture() } };
+    return { places, past: { area, subject: value.aircraft, ...this.#picture() } };
   }
 
   view() {
@@ -112,7 +112,10 @@ export class PlaybackPage {
     if (time === null) return problem(subject.error) || quiet("Reading…");
     const [min, max] = this.#span;
     const oninput = ({ target }) => (this.time = Number(target.value));
-    const play = () => (this.#playedAt = this.#playedAt ? null : performance.now());
+    const play = () => {
+      if (this.time >= max - 1 && !this.#playedAt) this.time = min;
+      this.#playedAt = this.#playedAt ? null : performance.now();
+    };
     const filter = new URLSearchParams({ [this.isEvent ? "area_event" : "incident"]: id });
     const save = (kind) => {
       const onclick = () => this.app.save(`export/${kind}.csv?${filter}`, `${id}-${kind}.csv`, EXPORT_MS);

@@ -28,7 +28,7 @@ async function show() {
   byId("said").textContent = message ?? `${counted}, up to ${utc(until)}.`;
   if (day) byId("day").value = day;
   layer.show({ opacity: 0.7, areas: areas.map((area) => ({ ...area, ...LEVELS[area.level] })) });
-  if (places.length) map.fitBounds(places, { maxZoom: 6, padding: [60, 60] });
+  if (places.length) map.invalidateSize().fitBounds(places, { maxZoom: 6, padding: [60, 60] });
 }
 
 byId("day").onchange = ({ target }) => target.value >= "2000" && (location.hash = target.value);

@@ -1,21 +1,21 @@
 // A volunteer's own map: how far the receiver hears, beside how far it did on an earlier day.
 
 import { byId, html, km, problem, quiet, render, utc } from "./dom.js";
-import { addLand } from "./map.js";
+import { addLand, newMap } from "./map.js";
 import { addTowns } from "./towns.js";
 
 const LEVELS = { 35000: "#4fc3b0", 20000: "#8fbcf5", 10000: "#e3b341" };
 const KM_PER_DEGREE = 111.2;
 
 export class ReachMap {
-  #map = L.map(byId("reach-map"), { renderer: L.canvas(), zoomAnimation: false, minZoom: 2, maxZoom: 10 });
+  #map = newMap(byId("reach-map"), { minZoom: 2, maxZoom: 10 });
   #rings = L.featureGroup().addTo(this.#map);
   #shows = 0;
 
   /** `ask(path)` asks with the owner's key. */
   constructor(ask) {
     this.ask = ask;
-    this.#map.setView([35, 0], 2).attributionControl.setPrefix("Leaflet").addAttribution("Natural Earth");
+    this.#map.setView([35, 0], 2);
     addLand(this.#map, 0);
     addTowns(this.#map);
     byId("earlier").onchange = () => this.show();

@@ -9,7 +9,7 @@ import { Resource } from "./resource.js";
 
 const ANSWER_MS = 15_000;
 const EVERY_MS = 5000;
-const COLUMNS = ["Flight", "Effect", "Affected", "Levels", "First position", "Last position"];
+const COLUMNS = ["Flight", "Effect", "Affected", "Levels flown", "First position", "Last position"];
 
 const goesOn = ({ ending }) => ending === null;
 
@@ -85,7 +85,11 @@ export class ReportPage {
 const likely = (source) =>
   `95% likely ${within(source)}, or within ${nm(source.all_round_radius_km)} if it is not beamed`;
 
-const levels = ({ lowest_ft, highest_ft }) => [...new Set([lowest_ft, highest_ft].map(level))];
+/** Rounded outwards, as in the NOTAM. */
+function levels({ lowest_ft, highest_ft }) {
+  if (lowest_ft === null) return [];
+  return [...new Set([Math.floor(lowest_ft / 100), Math.ceil(highest_ft / 100)].map((fl) => level(100 * fl)))];
+}
 
 function outcome({ state, unheard }) {
   if (unheard) return "It may go on: its area is no longer heard.";
@@ -99,8 +103,7 @@ function summary(report) {
     ["Began", utc(report.since)],
     ["Last seen", `${utc(report.until)}. ${outcome(event)}`],
     ["Struck", within(circleOf(event, "struck"))],
-    ["Area", `${within(report.area)}, where flights were while affected`],
-    ["Levels", levels(report).filter(Boolean).join(" to ")],
+    ["Struck at", levels(report).join(" to ")],
     ...airspaceFacts(report),
     ["Aircraft", `${event.aircraft_count ?? event.incident_count} in all regions${counted}`],
     ["Sent to", target(event)],

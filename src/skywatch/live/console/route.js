@@ -1,16 +1,18 @@
 // Checks a planned route: which legs are affected, and on which the network is blind.
 
-import { html, level, link, place, problem, quiet } from "./dom.js";
+import { html, level, link, place, problem, quiet, utc } from "./dom.js";
+import { degreesIn } from "./figures.js";
 import { Resource } from "./resource.js";
 
-const EVERY_MS = 10_000;
+const EVERY_MS = 3000;
+const STANDS_S = 10;
 const ANSWER_MS = 15_000;
 const EXAMPLE = "EFHK\n59.0 24.0 350\nRIGA 56.9 24.0 FL350\nEPWA";
 const WORDS = {
   affected: "Interference now",
   often_affected: "Interference in the last 24 h",
   blind: "Blind: we could not tell",
-  unknown: "Unknown: outside this region, or delayed",
+  unknown: "Unknown: outside this region, or not being heard on time",
   thin: "Thinly covered",
   clear: "Covered, and none seen",
 };
@@ -27,8 +29,9 @@ export class RoutePage {
   constructor(app, address) {
     Object.assign(this, { app, text: address.get("route") });
     const load = async () => {
-      const body = { waypoints: this.text.split("\n").filter((line) => line.trim()).map(waypointOf) };
-      return app.api.request("route", { method: "POST", body, timeoutMs: ANSWER_MS });
+      const waypoints = this.text.split("\n").filter((line) => line.trim()).map(waypointOf);
+      if (waypoints.length < 2) throw new Error("A route needs two waypoints or more, each on its own line.");
+      return app.api.request("route", { method: "POST", body: { waypoints }, timeoutMs: ANSWER_MS });
     };
     this.check = new Resource(load, EVERY_MS);
   }
@@ -37,9 +40,13 @@ export class RoutePage {
     if (this.text) this.check.refresh();
   }
 
-  /** An answer that could not be renewed must not go on saying that a leg is clear. */
+  /** An answer that may have been overtaken must not go on saying that a leg is clear. */
   get #legs() {
-    return this.check.error ? undefined : this.check.value?.legs;
+    const { app, check } = this;
+    const legs = check.error ? undefined : check.value?.legs;
+    if (!legs || (app.isLive() && !app.isPartial() && app.now() - check.value.time < STANDS_S)) return legs;
+    const doubted = (part) => (["clear", "thin"].includes(part.state) ? { ...part, state: "unknown" } : part);
+    return legs.map((leg) => ({ ...doubted(leg), stretches: leg.stretches.map(doubted) }));
   }
 
   selected() {
@@ -59,19 +66,24 @@ export class RoutePage {
       quiet("One waypoint a line: an aerodrome's code, or any name and then latitude, longitude and flight level."),
       html("form", { onsubmit, key: location.hash }, html("textarea", box), html("button", {}, "Check")),
       problem(this.check.error),
+      this.#legs && quiet(`As of ${utc(this.check.value.time)}.`),
       this.#legs?.map(legCard) ?? (this.text && !this.check.error && quiet("Checking…")),
     );
   }
 }
 
+/** A comma may part two figures, or be a decimal one. Only one reading leaves no figure in the name. */
 function waypointOf(line, index) {
-  const words = line.trim().split(/[\s,]+/);
-  if (words.length === 1) return { aerodrome: words[0] };
-  const [lat, lon, fl] = words.slice(-3).map((word, at) => Number(at === 2 ? word.replace(/^FL(?=\d)/i, "") : word));
-  if (![lat, lon, fl].every(Number.isFinite)) {
-    throw new Error(`Waypoint ${index + 1} needs a latitude, a longitude and a level, such as 59.0 24.0 350.`);
+  if (/^\w{3,4}$/.test(line.trim())) return { aerodrome: line.trim() };
+  for (const between of [/[\s,;]+/, /,?[\s;]+/]) {
+    const words = line.split(between).filter(Boolean);
+    const [name, [north = "", east = "", height = ""]] = [words.slice(0, -3), words.slice(-3)];
+    const [lat, lon] = [degreesIn(north, "NS"), degreesIn(east, "EW")];
+    const fl = Number(height.match(/^(?:FL?)?(\d{1,3})$/i)?.[1]);
+    const isPlace = Math.abs(lat) <= 90 && Math.abs(lon) <= 180 && fl <= 700;
+    if (isPlace && name.every((word) => /\p{L}/u.test(word))) return { name: name.join(" ") || null, lat, lon, fl };
   }
-  return { name: words.slice(0, -3).join(" ") || null, lat, lon, fl };
+  throw new Error(`Waypoint ${index + 1} needs a latitude and a longitude in decimal degrees, and a flight level, such as 59.0 24.0 350. A name cannot be a number.`);
 }
 
 function legCard({ from, to, state, stretches }) {

@@ -27,7 +27,6 @@ export class Scope {
     this.cells = new CellLayer(this.map, this.centre);
     addTowns(this.map);
     element.append(this.#canvas);
-    new ResizeObserver(() => this.map.invalidateSize()).observe(element);
     this.map.on("dragstart zoomstart", () => (this.#moved = true));
     this.map.on("move resize", () => this.draw());
     this.map.on("mousemove", ({ containerPoint }) => (this.#pointer = containerPoint));
@@ -90,7 +89,8 @@ export class Scope {
     for (const { open } of shown) {
       for (const incident of open) this.#drawOffset(incident, open.length > 5 ? 0.16 : 0.8);
     }
-    for (const { event, phase, open } of shown) {
+    // Lone spoofs go last, so that no event's label covers theirs.
+    for (const { event, phase, open } of shown.toSorted((a, b) => !a.event - !b.event)) {
       if (isJamming(event) && event.state === "opened") this.#drawJamming(event, phase);
       else if (event && open.length > 1) this.#drawArea(open);
       else if (open.length) this.#tag(open[0]);
@@ -115,13 +115,14 @@ export class Scope {
   }
 
   /** `claims` and `tracks` hold each aircraft's verdicts and points up to that time. */
-  #drawPast({ area, claims, tracks }) {
+  #drawPast({ area, claims, tracks, subject }) {
     const { pen } = this;
     if (area) this.#circle(area.lat, area.lon, area.radius_km);
     if (area) stroke(pen, colour.text, 1.4);
     const mark = (row, symbol, words, heading) => {
       const point = this.#point(row.lat, row.lon);
       drawSymbol(pen, symbol, point, heading);
+      if (row.aircraft === subject) this.#label(point, `${nameOf(row)}  ${words}`, colour.text);
       const view = row.incident && { incident: row.incident };
       this.#targets.push({ point, view, words: () => `${nameOf(row)}  ${level(row.altitude_ft) || ""}  ${words}` });
     };

@@ -1,6 +1,6 @@
 // A map and three fields that give one site. The map is the console's own, and asks no other host.
 
-import { addLand, near } from "./map.js";
+import { addLand, near, newMap } from "./map.js";
 import { byId, html, quiet, render } from "./dom.js";
 import { degreesIn, metresIn } from "./figures.js";
 import { addTowns } from "./towns.js";
@@ -40,9 +40,7 @@ export class SitePicker {
   constructor(form) {
     this.#form = form;
     render(controls(), byId("picker"));
-    const options = { renderer: L.canvas(), zoomAnimation: false, minZoom: 1, maxZoom: 15 };
-    this.#map = L.map(byId("map"), options).setView([35, 0], 1);
-    this.#map.attributionControl.setPrefix("Leaflet").addAttribution("Natural Earth");
+    this.#map = newMap(byId("map"), { minZoom: 1, maxZoom: 15 }).setView([35, 0], 1);
     L.control.scale({ imperial: false }).addTo(this.#map);
     addLand(this.#map, 0);
     addTowns(this.#map);

@@ -38,7 +38,7 @@ function eventAlarm(item, now) {
   const title = change ? `${before} has ${change}` : kind;
   const count = event.aircraft_count ?? aircraftIn(incidents);
   const words = `${title}: ${count} aircraft${suffix(phaseOf(item, now))}`;
-  return { key, news: newsOf(item), view: { event: key }, words };
+  return { key, news: newsOf(item), view: { event: key }, words, near: event.near };
 }
 
 /** One outage can blind several places, and they must not push spoofs off the strip. */
@@ -53,7 +53,8 @@ function gapsAlarm(items, over, now) {
 
 function incidentAlarm(item) {
   const { key, incidents } = item;
-  return { key, news: newsOf(item), view: { incident: key }, words: nameOf(incidents[0]) };
+  const words = nameOf(incidents[0]) + suffix(isOver(item) && (incidents[0].ending ?? "closed"));
+  return { key, news: newsOf(item), view: { incident: key }, words };
 }
 
 export class Strip {
@@ -64,12 +65,14 @@ export class Strip {
     const now = performance.now();
     this.#came = new Map(alarms.map(({ news }) => [news, this.#came.get(news) ?? now]));
     if (!alarms.length) return null;
-    const entry = ({ key, news, view, words }) =>
-      link(view, words, { key, title: words, class: now - this.#came.get(news) < FLASH_MS ? "fresh" : "" });
+    const entry = ({ key, news, view, words, near }) => [
+      link(view, words, { key, title: words, class: now - this.#came.get(news) < FLASH_MS ? "fresh" : "" }),
+      near && html("small", { key: `near ${key}` }, near),
+    ];
     const rest = alarms.length - NAMED;
     return [
       html("span", { class: "badge new" }, "new"),
-      alarms.slice(0, NAMED).map(entry),
+      alarms.slice(0, NAMED).flatMap(entry),
       rest > 0 && html("span", {}, `and ${rest} more`),
     ];
   }

@@ -18,8 +18,8 @@ export class Warnings {
     this.#answer.refresh();
   }
 
-  /** Soonest first, each where it is now. Those of a dismissed event are left out. */
-  standing() {
+  /** Soonest first, each where it is now. A dismissed event's are given only if it is named. */
+  standing(id) {
     const { traffic, events } = this.app;
     const flying = (warning) => {
       const now = traffic.aircraft.get(warning.aircraft);
@@ -27,14 +27,14 @@ export class Warnings {
       return { ...warning, lat, lon, callsign: now?.callsign };
     };
     return (this.#answer.value?.warnings ?? [])
-      .filter(({ area_event }) => events.get(area_event)?.mark !== "dismissed")
+      .filter(({ area_event }) => (id ? area_event === id : events.get(area_event)?.mark !== "dismissed"))
       .map(flying)
       .sort((a, b) => a.expected - b.expected || a.aircraft.localeCompare(b.aircraft));
   }
 
   /** Of one area event, or else of all. */
   view(id) {
-    const warnings = this.standing().filter(({ area_event }) => !id || area_event === id);
+    const warnings = this.standing(id);
     if (!warnings.length) return null;
     const row = (warning) => {
       const { aircraft, area_event, altitude_ft, chance, expected } = warning;
