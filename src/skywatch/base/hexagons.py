@@ -36,3 +36,12 @@ def corners(cell: int) -> list[tuple[float, float]]:
 
 def names(cells: Array) -> list[str]:
     return [f"{cell:x}" for cell in cells.tolist()]
+
+
+def rows_for(cells: Array, listed: Array, rows: Array) -> Array:
+    """Returns each cell's row, with zeros for one that is not among the sorted `listed`."""
+    places = listed.searchsorted(cells)
+    is_listed = places < listed.searchsorted(cells, "right")
+    found = np.zeros((len(cells), rows.shape[1]), int)
+    found[is_listed] = rows[places[is_listed]]
+    return found

@@ -1,15 +1,20 @@
 """Maps of cells as they are sent and stored, and notices that airspace has gone blind."""
 
+from collections.abc import Sequence
 from typing import Any, Final, Literal
 
 import msgspec
 import numpy as np
 import zstandard
+from msgspec.structs import replace
 
 from skywatch.base.packing import pack, unpack
-from skywatch.core.coverage.grades import Coverage
+from skywatch.core.coverage.grades import FLOORS_FT, Coverage
 
 SUBJECT: Final = "coverage.1"
+UNKNOWN: Final = Coverage(0.0, np.zeros(0, np.int64), np.zeros((0, len(FLOORS_FT)), np.uint8))
+EXTENT: Final = "lat", "lon", "radius_km", "area_km2"
+_PRIVATE: Final = "probes", "worst", "lost"
 _FORMAT: Final = "coverage/1"
 
 
@@ -39,9 +44,19 @@ class Gap(msgspec.Struct, frozen=True, kw_only=True):
     below_ft: int | None  # nothing is lost from here up; None if some is at every level
     probes: dict[int, int]  # some of its cells, and the highest band that each has lost
     worst: "Gap | None" = None  # its largest extent and its highest level before this notice
+    lost: bytes = b""  # the map of its cells, encoded. An earlier release kept none.
+
+    def at_worst(self, stages: "Sequence[Gap]") -> "Gap":
+        """Returns it with the largest extent and the highest level of those."""
+        largest = max(stages, key=lambda each: each.area_km2)
+        extent = {name: getattr(largest, name) for name in (*EXTENT, "lost")}
+        return replace(self, **extent, below_ft=max(stages, key=Gap.top_ft).below_ft)
+
+    def top_ft(self) -> float:
+        return self.below_ft or np.inf
 
     def told(self) -> dict[str, Any]:
-        shown = (name for name in self.__struct_fields__ if name not in ("probes", "worst"))
+        shown = (name for name in self.__struct_fields__ if name not in _PRIVATE)
         return {name: getattr(self, name) for name in shown}
 
 

@@ -13,7 +13,9 @@ from skywatch.base.packing import pack, unpack
 BAND_FLOORS_FL: Final = 0, 100, 200, 300
 """A flight counts in the band in which it entered the cell, or was first affected there."""
 COLUMNS: Final = 2 * (1 + len(BAND_FLOORS_FL))
-_FORMAT, _WITHOUT_BANDS = "interference/2", "interference/1"
+WIDTH: Final = COLUMNS + COLUMNS // 2
+_FORMAT, _EARLIER = "interference/3", ("interference/2", "interference/1")  # with fewer columns
+_BY_EDITION = {4: (_FORMAT, WIDTH), 3: (_EARLIER[0], COLUMNS)}
 
 
 class Place(msgspec.Struct, frozen=True, array_like=True):
@@ -86,30 +88,32 @@ class Passes(NamedTuple):
 
     time: float
     cells: Array  # in rising order
-    counts: Array  # for each: all flights, and those affected there; then those two by band
+    counts: Array
+    """For each: all flights, and those affected there; then those two by band. After those COLUMNS
+    come the flights that entered it while it was blind at their level: all, and then by band."""
 
 
 def encode_passes(passes: Passes) -> bytes:
     steps = passes._replace(cells=np.diff(passes.cells, prepend=0))
-    form, width = (_FORMAT, COLUMNS) if edition.in_force >= 3 else (_WITHOUT_BANDS, 2)
+    form, width = _BY_EDITION.get(edition.in_force, (_EARLIER[1], 2))
     steps = steps._replace(counts=steps.counts[:, :width])
     return pack(form, (passes.time, zstandard.compress(pack(form, steps))))
 
 
 def time_of_passes(data: bytes) -> float:
-    return unpack(_FORMAT, data, tuple[float, memoryview], (_WITHOUT_BANDS,))[0]
+    return unpack(_FORMAT, data, tuple[float, memoryview], _EARLIER)[0]
 
 
 def decode_passes(data: bytes) -> Passes:
-    _, packed = unpack(_FORMAT, data, tuple[float, memoryview], (_WITHOUT_BANDS,))
-    time, steps, counts = unpack(_FORMAT, zstandard.decompress(packed), Passes, (_WITHOUT_BANDS,))
+    _, packed = unpack(_FORMAT, data, tuple[float, memoryview], _EARLIER)
+    time, steps, counts = unpack(_FORMAT, zstandard.decompress(packed), Passes, _EARLIER)
     return Passes(time, steps.cumsum(), counts)
 
 
 def total(time: float, parts: list[Passes]) -> Passes:
-    """A cell may come more than once in a part, and in any order. A part may lack the bands."""
+    """A cell may come more than once in a part, and in any order. A part may lack later columns."""
     every = np.concatenate([np.zeros(0, np.int64), *(each.cells for each in parts)])
-    counts, end = np.zeros((len(every), COLUMNS), np.int32, "F"), 0
+    counts, end = np.zeros((len(every), WIDTH), np.int32, "F"), 0
     for each in parts:
         counts[end : (end := end + len(each.cells)), : each.counts.shape[1]] = each.counts
     cells, rows = np.unique(every, return_inverse=True)

@@ -1,12 +1,14 @@
+import numpy as np
 import pytest
 import shapely
 
-from skywatch.base import edition
+from skywatch.base import edition, hexagons
 from skywatch.base.errors import InputError
 from skywatch.cluster import edits
 from skywatch.cluster.registry import Change, Registry
+from skywatch.core.coverage.grades import Coverage, Grade
 from skywatch.formats.alerts import AreaEvent
-from skywatch.formats.coverage import Gap
+from skywatch.formats.coverage import Gap, encode_coverage
 from skywatch.formats.reports import Account, Place
 from skywatch.formats.spells import Spell
 from skywatch.live.airspace.chart import Charts
@@ -66,6 +68,18 @@ def test_a_gap_leaves_out_what_lies_above_it(registry):
     assert named(10_000) == ["EBBU", "Low"]
     assert named(20_000) == ["EBBU", "Low", "UL607"]
     assert named(None) == ["EBBU", HIGH, "Low", "UL607"]
+
+
+def test_a_gap_names_no_airspace_that_only_its_circle_touches(registry):
+    def named(*grades):
+        cells = hexagons.cells_at(np.array([51.5]), np.array([5.0]))
+        lost = encode_coverage(Coverage(1.0, cells, np.array([grades], np.uint8)))
+        extent = {"lat": 50.5, "lon": 5, "radius_km": 900, "area_km2": 1, "probes": {}}
+        gap = Gap(gap="g", state="opened", issued=1, since=1, below_ft=None, lost=lost, **extent)
+        return ids(Charts(registry).current().gap_names("west", gap))
+
+    assert named(Grade.LOST, Grade.LOST, Grade.THIN, Grade.THIN) == ["EBBU", "Low"]
+    assert named(*[Grade.LOST] * 4) == ["EBBU", HIGH, "Low"]
 
 
 def test_the_notam_is_for_the_fir_of_the_operators_own_flights_and_keeps_names_plain(registry):

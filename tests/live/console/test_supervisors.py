@@ -60,7 +60,7 @@ async def test_an_event_is_named_by_its_airspace_and_a_route_through_it_is_affec
 
     await page.get_by_role("link", name="Month").click()
     await expect(page.locator("#by-effect td").first).to_have_text("no fix")
-    await expect(page.locator("#month dl")).to_contain_text("20 affected; 0 in the month before")
+    await expect(page.locator("#month dl")).to_contain_text("20 affected; nothing was heard")
     async with page.expect_download() as saving:
         await page.get_by_role("button", name="Save CSV").click()
     assert "fir,EBBU,all," in (await (await saving.value).path()).read_text()
@@ -137,9 +137,7 @@ async def test_an_incident_is_played_back_with_the_traffic_of_its_time(opened):
         "3 aircraft with a position, 1 suspect; 1 tracked."
     )
     await page.get_by_label("Time").fill(str(began - 40))
-    await expect(page.locator("#then")).to_have_text(
-        "0 aircraft with a position, 0 suspect; 0 tracked."
-    )
+    await expect(page.locator("#then")).to_contain_text("No aircraft is on record for that time")
     await page.get_by_role("button", name="Play").click()
     await expect(page.locator("#then")).to_contain_text("1 suspect")
 

@@ -5,6 +5,7 @@ import time
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 from playwright.async_api import expect
 
 from skywatch.cluster import edits, joining
@@ -18,7 +19,7 @@ from skywatch.live.gateway import volunteers
 from skywatch.live.ingest.enquiry import NodeState, ReceiverState
 from skywatch.live.learning.enquiry import Dossier
 from tests.live.console.browser import lone, say
-from tests.live.gateway.rig import WAIT_S
+from tests.live.gateway.rig import WAIT_S, until
 from tests.live.gateway.test_queries import UUID, Api
 from tests.live.gateway.test_reports import MIDNIGHT
 from tests.live.gateway.test_tokens import grant
@@ -169,3 +170,83 @@ async def test_an_owner_sees_its_reach_now_and_on_an_earlier_day(opened):
     await expect(page.locator("#reach-words")).to_contain_text("heard on 12 of 24 bearings")
     await page.get_by_label("Compare with").fill("2023-11-16")
     await expect(page.locator("#reach-words p").last).to_contain_text("heard on 6 of 24 bearings")
+
+    await page.get_by_label("Compare with").fill("2999-01-01")
+    await expect(page.locator("#reach-words")).to_have_text("That day has not come yet.")
+    await page.get_by_label("Compare with").fill("")
+
+    await page.get_by_label("Metres above").fill("31")
+    await page.get_by_role("button", name="Save the site").click()
+    await expect(page.locator("#outcome")).to_have_text("The site is saved.")
+    await rig.registry.refresh()
+    cells, experience = blank_cells(2), from_bytes(blank_cells(2).experience)
+    experience["heard"][0, :12] = experience["heard"][1, 10:15] = 4
+    arrays = cell_arrays(rig.registry.sites(), cells._replace(experience=to_bytes(experience)))
+    await writer.append(next_version(version, arrays, 1, MIDNIGHT + 4 * 86_400)[1])
+    await page.evaluate("const now = Date.now; Date.now = () => now() + 61000; 0")
+    await expect(page.locator("#reach-words")).to_contain_text("heard on 15 of 24 bearings")
+
+
+@pytest.fixture
+async def owned(opened):
+    """The page of a proven receiver that is not connected."""
+    rig, page = opened
+    await rig.edit(Change(receivers={0: Receiver("r0", 60, 25, 30, uuid_digest(UUID))}))
+    await rig.edit(Change(owners={"r0": Owner(token_digest("key"))}))
+    await page.goto("/receiver")
+    await page.locator("#uuid").fill("key")
+    await page.keyboard.press("Enter")
+    await expect(page.locator("#setup")).to_be_visible()
+    return rig, page
+
+
+async def test_a_uuid_that_no_longer_works_is_not_offered(owned):
+    rig, page = owned
+    page.on("dialog", lambda dialog: dialog.accept())
+    await page.get_by_role("button", name="Replace the UUID").click()
+    first = await page.locator("#new-uuid").inner_text()
+    await page.route("**/v1/receiver", lambda route: route.abort())
+    await page.get_by_role("button", name="Replace the UUID").click()
+    await expect(page.locator("#new-uuid")).not_to_have_text(first)
+    await page.unroute_all(behavior="ignoreErrors")
+    await rig.registry.edit(lambda it: joining.replace_uuid(it, "key", UUID, time.time()))
+    await page.reload()
+    await expect(page.locator("#setup")).to_contain_text("no longer works")
+    await expect(page.locator("#new-uuid")).to_have_count(0)
+
+
+async def test_the_page_for_joining_drops_a_uuid_that_was_revoked(opened):
+    rig, page = opened
+    await rig.edit(joining.invite("club", "", 1, time.time() + 3600))
+    await page.goto("/join#invitation=club")
+    for lat, lon, outcome in ("0", "0", "0, 0 is in the Atlantic"), ("51.5", "-.12", ""):
+        for label, typed in {"Latitude": lat, "Longitude": lon, "Metres above": "9"}.items():
+            await page.get_by_label(label).fill(typed)
+        await page.get_by_role("button", name="Join").click()
+        await expect(page.locator("#outcome")).to_contain_text(outcome)
+    await expect(page.locator("#new-uuid")).to_be_visible()
+    await rig.registry.refresh()
+    await rig.edit(Change(receivers={0: replace(rig.registry.receivers[0], uuid_digest=None)}))
+    await page.wait_for_timeout(500)
+    await page.reload()
+    await expect(page.locator("#setup")).to_contain_text("no longer works")
+    await expect(page.locator("#new-uuid")).to_have_count(0)
+
+
+async def test_a_slip_costs_no_probation_unasked_and_a_stopped_feeder_keeps_its_record(
+    owned, monkeypatch
+):
+    async def recalled(_bus, _row):
+        return Dossier(aircraft=0, incidents_helped=13)
+
+    monkeypatch.setattr(volunteers, "ask_calibrator", recalled)
+    (rig, page), questions = owned, []
+    page.on("dialog", lambda dialog: questions.append(dialog.message) or dialog.dismiss())
+    await page.reload()
+    await expect(page.locator("#status dl")).to_have_text("Incidents helped13")
+    await page.get_by_label("Latitude").fill("25")
+    await page.get_by_label("Longitude").fill("60")
+    await page.get_by_role("button", name="Save the site").click()
+    await until(lambda: questions)
+    await rig.registry.refresh()
+    assert "probation again" in questions[0] and len(rig.registry.receivers) == 1

@@ -125,6 +125,8 @@ async def test_a_gap_is_told_once_through_a_change_of_dispatcher(rig, monkeypatc
     assert await other.ask("post", "/v1/marks", "east", json=marking) == 404
     (listed,) = (await api.ask("get", "/v1/coverage/gaps"))["ended"]
     assert (listed["gap"], listed["mark"]) == (ended["gap"], "acknowledged")
+    size = {name: opened[name] for name in ("lat", "lon", "radius_km", "area_km2", "below_ft")}
+    listed["stages"] = [{"since": opened["issued"], "until": ended["issued"]} | size]
     for since, found in (ended["since"], [listed]), (ended["issued"] + 1, []):
         past = await api.ask("get", "/v1/coverage/gaps", params={"since": since})
         assert (past["gaps"], past["ended"], past["next"]) == ([], found, None)

@@ -91,7 +91,7 @@ def test_totals_agree_with_a_plain_count(tmp_path):
             by_day = Counter(day for day, *_ in flights)
             assert group["daily"]["flights"] == [by_day[day] for day in range(5)]
             assert group["minutes"] == pytest.approx(1.5 * len(its))
-    rows = [*csv.DictReader(io.StringIO(totals.as_csv(made)))]
+    rows = [*csv.DictReader(io.StringIO(totals.as_csv(made, [])))]
     assert (rows[0]["day"], int(rows[0]["spells"]), rows[1]["day"]) == (
         "all",
         len(own),

@@ -1,6 +1,8 @@
 """What the samples show of one receiver, for its volunteer. It is worked out when asked for."""
 
+import bisect
 from collections import Counter, deque
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -30,9 +32,7 @@ class Recollection:
         self._bytes = 0
         self._since: float | None = None
         self._helped = Counter[int]()
-        self._lately: dict[
-            int, tuple[tuple[float, int], ...]
-        ] = {}  # time and aircraft, by receiver
+        self._lately: dict[int, list[tuple[float, int]]] = {}  # time and aircraft, by receiver
         self._witnessed: dict[int, float] = {}  # when last, by receiver and aircraft
         self._swept = 0.0
 
@@ -51,8 +51,8 @@ class Recollection:
         if (suspect := messages["standing"] & SUSPECT != 0).any():
             self._count_witnesses(samples, suspect, now)
 
-    def of(self, row: int, model: Model) -> Figures:
-        """Another thread may be observing meanwhile."""
+    def of(self, row: int, model: Model, earlier: Sequence[int] = ()) -> Figures:
+        """A receiver that has moved has `earlier` rows. Another thread may be observing."""
         aircraft, partners, farthest_m = set[int](), set[int](), 0.0
         site = model.sites.places[row]
         for messages, copies in self._samples.copy():
@@ -68,15 +68,19 @@ class Recollection:
             farthest_m = max(farthest_m, float(ranges_m.max(initial=0.0)))
         clocks = int(np.count_nonzero(model.clocks["island"][[*partners - {row}]]))
         range_km = round(farthest_m / 1000, -1) if farthest_m else None  # too rough to place it by
-        return Figures(len(aircraft), range_km, clocks, self._helped[row], self._since)
+        helped = sum(self._helped[each] for each in (row, *earlier))
+        return Figures(len(aircraft), range_km, clocks, helped, self._since)
 
-    def lately_helped(self, row: int, now: float) -> list[tuple[float, str]]:
+    def lately_helped(
+        self, row: int, now: float, earlier: Sequence[int] = ()
+    ) -> list[tuple[float, str]]:
         """Returns when it first witnessed each of its last few suspects, and their addresses.
 
         The newest are left out, or a spoofer with a receiver could watch what gives it away.
         """
-        own = self._lately.get(row, ())
-        return [(time, f"{address:06x}") for time, address in own if time < now - _ONE_INCIDENT_S]
+        own = sorted(it for each in (row, *earlier) for it in self._lately.get(each, ()))
+        old = [(time, f"{address:06x}") for time, address in own if time < now - _ONE_INCIDENT_S]
+        return old[::-1][:_MOST_NAMED]
 
     def _count_witnesses(self, samples: Samples, suspect: Array, now: float) -> None:
         messages, copies = samples
@@ -88,10 +92,10 @@ class Recollection:
             divmod(it, 1 << 24) for it in pairs if it not in self._witnessed
         ):
             self._helped[receiver] += 1
-            self._lately[receiver] = (
-                (now, aircraft),
-                *self._lately.get(receiver, ())[: _MOST_NAMED - 1],
-            )
+            own = self._lately.get(receiver, [])
+            old = bisect.bisect(own, (now - _ONE_INCIDENT_S,))
+            if len(own) < old + _MOST_NAMED:  # so the newest never push out all that may be shown
+                self._lately[receiver] = [*own[max(old - _MOST_NAMED, 0) :], (now, aircraft)]
         self._witnessed.update(dict.fromkeys(pairs, now))
         if now > self._swept + _ONE_INCIDENT_S / 10:
             oldest, self._swept = now - _ONE_INCIDENT_S, now

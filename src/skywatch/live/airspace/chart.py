@@ -10,18 +10,20 @@ import numpy as np
 import scipy
 import shapely
 
-from skywatch.base import outlines
+from skywatch.base import hexagons, outlines
 from skywatch.base.jit import Array
 from skywatch.base.sphere import EARTH_KM, KM_PER_NM
 from skywatch.cluster.registry import Airspace, Registry
+from skywatch.core.coverage.grades import FLOORS_FT, Grade
 from skywatch.formats.alerts import AreaEvent
-from skywatch.formats.coverage import Gap
+from skywatch.formats.coverage import Gap, decode_coverage
 from skywatch.formats.spells import Spell
 from skywatch.live.airspace.files import KINDS
 from skywatch.live.airspace.landmarks import aerodromes_within, place_in_words, state_of
 
 _ON_ROUTE_KM: Final = 10 * KM_PER_NM
 _STEP_DEGREES: Final = 0.03  # along a route
+_SQUARE_OF_CELL: Final = 0.9  # so that neighbours' squares leave no room between them
 _FIR_CODE: Final = re.compile(r"[A-Z]{4}(?=$|[^A-Z]|[FU]IR)")
 
 
@@ -40,6 +42,7 @@ class Chart:
         self._shapes = shapely.from_wkb(np.array([part.shape for part in self._parts], object))
         self._tree = shapely.STRtree(self._shapes)
         self._touching = functools.lru_cache(1024)(self._find_touching)
+        self._blind_below_ft = functools.lru_cache(256)(self._find_blind_below_ft)
 
     def event_names(
         self, operator: str, event: AreaEvent, spells: Sequence[Spell] | None = None
@@ -66,9 +69,12 @@ class Chart:
         return landmarks | {"airspace": told}
 
     def gap_names(self, operator: str, gap: Gap) -> dict[str, Any]:
-        """The same, without the airspace that lies above all that has gone blind."""
+        """The same, with only the airspace in which some cell has gone blind, at its own levels."""
         rows, landmarks = self._touching(_Circle(gap.lat, gap.lon, gap.radius_km))
-        low = [row for row in rows if 100 * self._parts[row].lower_fl < (gap.below_ft or math.inf)]
+        tops_ft = dict.fromkeys(rows, gap.top_ft())
+        if gap.lost and self._parts:
+            tops_ft = self._blind_below_ft(gap.lost)
+        low = [row for row, top_ft in tops_ft.items() if 100 * self._parts[row].lower_fl < top_ft]
         return landmarks | {"airspace": [self._told(each) for each in self._by_key(operator, low)]}
 
     def firs_at(
@@ -118,6 +124,18 @@ class Chart:
             "aerodromes": aerodromes_within(*circle),
         }
         return self._tree.query(outline, "intersects").tolist(), landmarks
+
+    def _find_blind_below_ft(self, lost: bytes) -> dict[int, float]:
+        """By row, for those that any of the cells touches."""
+        _, cells, grades = decode_coverage(lost)
+        tops_ft = ((grades == Grade.LOST) * [*FLOORS_FT[1:], 1e6]).max(axis=1)
+        lat, lon = hexagons.middles(cells).T
+        tall = np.degrees(hexagons.CELL_RADIUS_KM / EARTH_KM) * _SQUARE_OF_CELL
+        wide = tall / np.cos(np.radians(lat))
+        squares = shapely.STRtree(shapely.box(lon - wide, lat - tall, lon + wide, lat + tall))
+        rows, own = squares.query(self._shapes, "intersects")
+        order = tops_ft[own].argsort()
+        return dict(zip(rows[order].tolist(), tops_ft[own][order].tolist(), strict=True))
 
     def _by_key(self, operator: str, rows: list[int]) -> list[list[int]]:
         """Returns the rows of each airspace that the operator is shown, with FIRs first."""

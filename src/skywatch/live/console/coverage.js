@@ -1,7 +1,7 @@
 // What the receivers could rule out at the chosen level, and the gaps that have opened in that.
 
 import { hatching } from "./cells.js";
-import { byId, html, KM_PER_NM, level, link, nm, nmAtMost, place } from "./dom.js";
+import { byId, html, KM_PER_NM, level, link, nm, nmAtMost, place, timeOfDay } from "./dom.js";
 import { Resource } from "./resource.js";
 import { colour } from "./symbols.js";
 
@@ -65,13 +65,18 @@ export function showLevelOf({ below_ft }) {
 
 export const extent = (area_km2) => `${Math.round(area_km2 / KM_PER_NM ** 2).toLocaleString("en")} NM²`;
 
-/** A gap that has been restored is given as it was at its worst. */
-export function gapLines({ gap, area_km2, ending, below_ft, lat, lon, radius_km, near }) {
-  const levels = below_ft ? `at some levels below ${level(below_ft)}.` : "in parts at every level.";
+export const levelsOf = ({ below_ft }) => (below_ft ? `at some levels below ${level(below_ft)}` : "in parts at every level");
+
+/** One that has been restored, or that a search found, is given as it was at its worst. */
+export function gapLines(each) {
+  const { gap, area_km2, ending, stages, lat, lon, radius_km, near } = each;
+  const worst = stages?.length > 1 && stages.find((stage) => stage.area_km2 === area_km2);
+  const when = worst && ` from ${timeOfDay(worst.since)}${worst.until ? ` to ${timeOfDay(worst.until)}` : ""}`;
+  const isPast = ending === "restored" || worst?.until;
   return [
     link({ gap }, "Gone blind"),
-    html("b", {}, `${extent(area_km2)}${ending === "restored" ? " were" : ""} lost `),
-    html("b", {}, levels),
+    html("b", {}, isPast && !worst && "At worst ", `${extent(area_km2)}${isPast ? " were" : ""} lost`, when, " "),
+    html("b", {}, `${levelsOf(each)}.`),
     `In parts within ${nm(radius_km)} of ${place(lat, lon)}${near ? `, ${near}` : ""}.`,
   ];
 }

@@ -5,6 +5,7 @@ import { HistoryPage } from "./history.js";
 import { began, isOver, itemsOf, titleOf } from "./items.js";
 import { card } from "./list.js";
 import { Resource } from "./resource.js";
+import { unheardNote } from "./unheard.js";
 
 const HOURS = [2, 4, 8, 12, 24];
 const USUAL_HOURS = 8;
@@ -28,7 +29,7 @@ export class HandOverPage {
 
   view() {
     const { app, since, past } = this;
-    const { incidents = [], events = [], noticed = [], gaps = [], next, delayed } = past.value ?? {};
+    const { incidents = [], events = [], noticed = [], gaps = [], next, delayed, unheard } = past.value ?? {};
     const open = app.items.filter((item) => !isOver(item));
     const found = itemsOf(incidents, new Map(events.map((each) => [each.area_event, each])), gaps);
     const over = found.filter((item) => isOver(item) && !open.some(({ key }) => key === item.key));
@@ -47,6 +48,7 @@ export class HandOverPage {
       html("label", {}, "The last ", html("select", { onchange }, options), `, since ${utc(since)}`),
       problem((!app.isLive() || delayed) && "The console is not live, so this may be incomplete."),
       problem(past.error ?? this.whole.error),
+      unheardNote(unheard),
       part("new", "Open, and new", cards(fresh)),
       part("older", "Open from before", cards(older)),
       past.value ? [part("over", "Over", cards(over)), part("notes", "Notes", notes)] : quiet("Reading the past…"),

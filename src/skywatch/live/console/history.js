@@ -5,6 +5,7 @@ import { began, isJamming, isOpen, itemsOf, viewOfId } from "./items.js";
 import { card } from "./list.js";
 import { Resource } from "./resource.js";
 import { keyOf, spellCard } from "./spells.js";
+import { unheardNote } from "./unheard.js";
 
 const PAGE = 500;
 const ADDRESS = /^\s*[0-9a-f]{6}\s*$/i;
@@ -61,7 +62,8 @@ export class HistoryPage {
       events: await this.#events(this.#isNarrow ? [area_event?.toLowerCase()] : grouped, noticed),
       gaps: [...all("gaps"), ...all("ended")],
       next: Math.max(0, ...all("next")),
-      delayed: answers[0].delayed,
+      delayed: answers.some((each) => each.delayed && !each.gaps),
+      unheard: answers[0].unheard,
     };
   }
 
@@ -97,11 +99,11 @@ export class HistoryPage {
     ];
   }
 
-  #results({ since, next, delayed, spells, ...found }) {
+  #results({ since, next, delayed, unheard, spells, ...found }) {
     const { app } = this;
     const incidents = found.incidents.map((each) => app.incidents.get(each.incident) ?? each);
     const events = found.events.map((each) => app.events.get(each.area_event) ?? each);
-    const gaps = found.gaps.map((each) => app.gaps.find(({ gap }) => gap === each.gap) ?? each);
+    const gaps = found.gaps.map((each) => ({ ...each, ...marksOf(app.gaps.find(({ gap }) => gap === each.gap)) }));
     const byId = new Map(this.#isNarrow ? [] : events.map((each) => [each.area_event, each]));
     const cards = [
       ...itemsOf(incidents, byId, gaps).map((item) => [began(item), card(item, app)]),
@@ -109,19 +111,20 @@ export class HistoryPage {
     ];
     const [event] = this.#isNarrow ? events : [];
     return [
+      unheardNote(unheard),
       event && card({ key: event.area_event, event, incidents }, app),
       cards.sort(([a], [b]) => b - a).map(([, view]) => view),
-      !cards.length && this.#nothing(),
+      !cards.length && this.#nothing(unheard),
       delayed && problem("Alerts are delayed, so the newest may be missing here."),
       next > 0 && link({ history: "", ...this.search, since, until: next }, "Earlier incidents"),
     ];
   }
 
-  #nothing() {
+  #nothing(unheard) {
     const others = this.#isNarrow ? "lost or degraded fixes" : "jamming or gaps in coverage";
-    const words = `No incidents ${this.#lastDay ? "in the last 24 hours" : "found"}, and no ${others}.`;
+    const words = `No incidents ${this.#lastDay ? "in the last 24 hours" : "found"}, and no ${others}`;
     return [
-      html("p", { class: "empty" }, words),
+      html("p", { class: "empty" }, words, unheard.length ? ", but nothing is known of the times above." : "."),
       this.search.aircraft &&
         quiet(
           "Only a whole callsign or address matches. ",
@@ -157,6 +160,9 @@ export class HistoryPage {
     );
   }
 }
+
+/** A search gives a gap's size in its own period, but the poll has the newer marks. */
+const marksOf = (gap = {}) => Object.fromEntries(Object.entries(gap).filter(([name]) => /mark|note/.test(name)));
 
 /** What is typed as an aircraft may be a callsign, or an address if it looks like one. */
 function spellFilters({ aircraft, area_event }) {

@@ -4,6 +4,7 @@ import { hatching } from "./cells.js";
 import { facts, html, link, problem, quiet, utc } from "./dom.js";
 import { Resource } from "./resource.js";
 import { colour } from "./symbols.js";
+import { unheardNote } from "./unheard.js";
 
 const EVERY_MS = 20_000;
 const ANSWER_MS = 15_000;
@@ -19,6 +20,7 @@ const BANDS = {
 };
 const MOST_DAYS = 366;
 export const LEVELS = {
+  unknown: { fill: "#74839a", words: "Cannot tell" },
   low: { fill: "#1f5f55", words: "Under 2%" },
   medium: { fill: hatching(colour.unknown, true), words: "2 to 10%" },
   high: { fill: colour.suspect, words: "Over 10%" },
@@ -85,9 +87,11 @@ export class InterferencePage {
       html("div", { class: "actions" }, step(-1, "‹ Earlier"), step(1, "Later ›")),
       html("h4", {}, "Flights that were jammed or spoofed"),
       problem(map.error),
+      unheardNote(map.value?.unheard),
       map.value ? key(map.value) : !map.error && quiet("Reading the map…"),
       quiet(
         "One affected flight in each cell is discounted, since it may be a broken one. ",
+        "A cell is green only if most of its flights were checked and spared. ",
         "Where there is no cell, no flight was placed. The newest minute is not yet counted.",
       ),
       html("div", { class: "actions" }, html("button", { onclick }, "Save GeoJSON")),
@@ -102,9 +106,9 @@ function pictureOf(answer) {
   const areas = answer.areas.map((area) => ({
     ...area,
     fill: LEVELS[area.level].fill,
-    words: `${area.affected} of ${area.flights} flights affected`,
+    words: `${area.affected} of ${area.flights} flights affected${area.unchecked ? `; ${area.unchecked} could not be checked` : ""}`,
   }));
-  return { opacity: 0.6, areas, elsewhere: "No flight was placed here" };
+  return { opacity: 0.6, areas, elsewhere: "No flight was placed here", unheard: answer.unheard };
 }
 
 function key({ areas }) {

@@ -5,7 +5,7 @@
 
 import { Api, secretIn } from "./api.js";
 import { byId, html, problem, render } from "./dom.js";
-import { allIssued, issuedFor, keepIssued } from "./issued.js";
+import { allIssued, DEAD, isDead, issuedFor, keepIssued } from "./issued.js";
 import { copyable, setupLines } from "./setup.js";
 import { showOutcome, SitePicker } from "./site-picker.js";
 
@@ -30,14 +30,14 @@ function begin(invitation) {
   store({ invitation });
 }
 
-async function showTerms() {
+async function showTerms(wasRefused = false) {
   const { open, probation_hours: hours } = await new Api("", gateways).request("join");
-  const end = hours == null ? "until the administrator approves it" : `for at least ${hours} hours`;
+  const end = hours == null ? "until the administrator approves it" : `for at least ${hours} ${hours === 1 ? "hour" : "hours"}`;
   const who = open
     ? `Anybody may join${form.invitation.value && ": if the invitation is refused, empty its field"}.`
     : "Joining needs an invitation from the administrator.";
   byId("terms").textContent = `${who} A new receiver is on probation ${end}.`;
-  byId("invited").hidden = open && !form.invitation.value;
+  byId("invited").hidden = open && !form.invitation.value && !wasRefused;
 }
 
 async function apply() {
@@ -54,7 +54,7 @@ async function apply() {
   } catch (error) {
     if (error.isFinal) {
       store({ site: null });
-      await showTerms().catch(() => {}); // they may have changed
+      await showTerms(Boolean(error.status)).catch(() => {}); // they may have changed
     }
     showOutcome("problem", error.message);
   }
@@ -78,11 +78,13 @@ async function finish() {
   }
   store({ site: null });
   welcome(warning);
+  const { uuid } = issuedFor(key);
+  if (uuid && (await isDead(uuid, gateways))) welcome(DEAD, { uuid: null });
 }
 
-function welcome(warning) {
+function welcome(warning, changes) {
   const { key, gateway, invitation } = application;
-  const { id, uuid, site, setup } = issuedFor(key);
+  const { id, uuid, site, setup } = { ...issuedFor(key), ...changes };
   const onclick = ({ detail }) => {
     if (detail > 1) return; // the second click on Join
     begin(invitation);
@@ -106,8 +108,9 @@ function welcome(warning) {
 }
 
 /** Adding another receiver must not hide the only copy of the last one's secrets. */
-function showEarlier() {
-  const earlier = allIssued().filter(({ key }) => key !== application.key);
+async function showEarlier() {
+  const checked = async (each) => (each.uuid && (await isDead(each.uuid, gateways)) ? { ...each, uuid: null } : each);
+  const earlier = await Promise.all(allIssued().filter(({ key }) => key !== application.key).map(checked));
   const secrets = ({ id, uuid, key, setup }) =>
     html(
       "details",
@@ -144,7 +147,7 @@ form.onsubmit = (event) => {
 };
 fetch("gateways")
   .then(async (answer) => (gateways = await answer.json()))
-  .then(showTerms)
+  .then(() => showTerms())
   .catch(() => {}); // pressing Join will say what is wrong
 if (application.key) finish();
 else if (application.site) {

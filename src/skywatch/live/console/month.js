@@ -2,11 +2,13 @@
 
 import { facts, html, link, problem, quiet, svg, utc } from "./dom.js";
 import { Resource } from "./resource.js";
+import { deafS, unheardNote, wasDeaf } from "./unheard.js";
 
 const ANSWER_MS = 15_000;
 const EVERY_MS = 60_000;
 const TITLES = { fir: "FIR", level: "Level", effect: "Effect", airline: "Airline" };
 const EFFECTS = { spoofed: "spoofed", no_fix: "no fix", degraded: "degraded fix" };
+const DAY_S = 86_400;
 const MOST_ROWS = 20;
 
 export class MonthPage {
@@ -46,8 +48,11 @@ export class MonthPage {
   view() {
     const { app, month, totals } = this;
     const step = (by, words) => link({ month: utc(this.#start(by)).slice(0, 7) }, words);
-    const save = () => app.save(`statistics.csv?${this.query}`, `interference-${month}.csv`);
-    const days = (this.#start(1) - this.#start(0)) / 86_400;
+    const save = async () => {
+      await app.save(`statistics.csv?${this.query}`, `interference-${month}.csv`);
+      totals.refresh({ atOnce: true }); // so that the page has the file's figures
+    };
+    const days = (this.#start(1) - this.#start(0)) / DAY_S;
     return html(
       "section",
       { class: "page", id: "month" },
@@ -69,18 +74,25 @@ export class MonthPage {
 
 function figures(own, before) {
   const { all, area_events: events } = own;
+  if (wasDeaf(own) && !all.spells) return html("p", { class: "empty" }, "Nothing was heard in that month.");
+  const isBlank = wasDeaf(before) && !before.all.spells;
+  const inPart = deafS(before.unheard, before.since, before.until) > DAY_S ? ", which was only partly heard" : "";
+  const earlier = isBlank ? "nothing was heard in the month before" : `${count(before.all.flights)} in the month before${inPart}`;
   return [
+    unheardNote(own.unheard),
     problem(own.delayed && "Alerts are delayed, so the newest may be missing."),
     facts([
-      ["Flights", `${count(all.flights)} affected; ${count(before.all.flights)} in the month before`],
+      ["Flights", `${count(all.flights)} affected; ${earlier}`],
       ["Spells", `${count(all.spells)}, of ${count(all.minutes)} minutes in all`],
       ["Events", `${events.jamming} with jamming, and ${events.spoofing} of spoofing alone`],
+      ["As of", utc(own.time)],
     ]),
     html("h4", {}, "Flights affected each day"),
-    bars(own.days, all.daily.flights, 680, 130, true),
-    Object.entries(TITLES).map(([by, title]) => own.by[by].length > 0 && table(by, title, own, before)),
+    bars(own, all.daily.flights, 680, 130, true),
+    Object.entries(TITLES).map(([by, title]) => own.by[by].length > 0 && table(by, title, own, !isBlank && before)),
     quiet(
       "These are the flights that this operator was sent. Where or when the network was blind, nothing is counted. ",
+      "Amber shows the share of a day in which nothing was heard at all. ",
       "A spell counts where and when it began, and a flight can be in several rows.",
     ),
   ];
@@ -91,9 +103,9 @@ const count = (value) => Math.round(value).toLocaleString("en");
 function table(by, title, own, before) {
   const head = [title, "Flights", "Month before", "Spells", "Minutes", "Flights each day"];
   const row = ({ name, flights, spells, minutes, daily }) => {
-    const earlier = before.by[by].find((each) => each.name === name)?.flights ?? 0;
-    const counts = [flights, earlier, spells, minutes].map(count);
-    const cells = [by === "effect" ? EFFECTS[name] : name, ...counts, bars(own.days, daily.flights, 200, 22)];
+    const earlier = before ? count(before.by[by].find((each) => each.name === name)?.flights ?? 0) : "not heard";
+    const counts = [count(flights), earlier, count(spells), count(minutes)];
+    const cells = [by === "effect" ? EFFECTS[name] : name, ...counts, bars(own, daily.flights, 200, 22)];
     return html("tr", {}, cells.map((cell) => html("td", {}, cell)));
   };
   const rest = own.by[by].length - MOST_ROWS;
@@ -108,13 +120,15 @@ function table(by, title, own, before) {
   ];
 }
 
-function bars(days, values, width, height, isLabelled = false) {
+function bars({ days, unheard, since }, values, width, height, isLabelled = false) {
   const [most, step, margin] = [Math.max(...values, 1), width / days.length, isLabelled ? 14 : 0];
   const bar = (value, day) => {
     const tall = Math.max(((height - 2 * margin) * value) / most, 0.5);
     const [x, y] = [day * step, height - margin - tall];
     const label = (words, at) => svg("text", { x: x + step / 2, y: at, "text-anchor": "middle" }, words);
+    const deaf = ((height - 2 * margin) * deafS(unheard, since + day * DAY_S, since + (day + 1) * DAY_S)) / DAY_S;
     return [
+      deaf > 0 && svg("path", { class: "unheard", d: `M${x},${height - margin}v${-deaf}h${step}v${deaf}` }),
       svg("rect", { x: x + 0.1 * step, y, width: 0.8 * step, height: tall }, svg("title", {}, `${days[day]}: ${value}`)),
       isLabelled && [label(day + 1, height - 2), value === most && label(count(value), y - 3)],
     ];

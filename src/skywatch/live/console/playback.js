@@ -5,6 +5,7 @@ import { circleOf, IDS, lastSuspect, placesOf } from "./items.js";
 import { spanOf } from "./map.js";
 import { Resource } from "./resource.js";
 import { STANDS_S } from "./traffic.js";
+import { unheardNote } from "./unheard.js";
 
 const PIECE_S = 30;
 const TRAIL_S = 120;
@@ -67,7 +68,7 @@ export class PlaybackPage {
     try {
       const [verdicts, tracks] = await Promise.all(["verdicts", "tracks"].map(ask));
       const goodUntil = verdicts.complete && tracks.complete ? Infinity : performance.now() + AGAIN_MS;
-      this.#pieces.set(since, { verdicts: verdicts.rows, tracks: tracks.rows, goodUntil });
+      this.#pieces.set(since, { verdicts: verdicts.rows, tracks: tracks.rows, unheard: verdicts.unheard, goodUntil });
       const farthest = [...this.#pieces.keys()].sort((a, b) => Math.abs(a - this.time) - Math.abs(b - this.time));
       for (const start of farthest.slice(KEPT_PIECES)) this.#pieces.delete(start);
       [this.#error, this.#loading] = [null, false];
@@ -130,6 +131,7 @@ export class PlaybackPage {
       html("input", { type: "range", min, max, value: time, oninput, "aria-label": "Time" }),
       problem(this.#error),
       html("p", { id: "then" }, this.#isReady ? inWords(this.#picture()) : "Reading that time…"),
+      unheardNote(this.#pieces.get(this.#starts(0)[0])?.unheard.filter(({ since, until }) => since <= time && time < until)),
       quiet(
         "Red dots are a suspect's claims, and white or violet ones where the crowd tracked it. ",
         "An aircraft with no fix shows only where it was tracked. Past the retention, only incidents are kept.",
@@ -140,6 +142,7 @@ export class PlaybackPage {
 }
 
 function inWords({ claims, tracks }) {
+  if (!claims.length && !tracks.length) return "No aircraft is on record for that time, so nothing is known of it.";
   const suspects = claims.filter((own) => own.at(-1).verdict === "suspect").length;
   return `${claims.length} aircraft with a position, ${suspects} suspect; ${tracks.length} tracked.`;
 }

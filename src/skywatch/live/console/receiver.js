@@ -2,13 +2,14 @@
 
 import { Api, secretIn } from "./api.js";
 import { byId, facts, html, km, place, problem, quiet, render, span, utc } from "./dom.js";
-import { issuedFor, keepIssued } from "./issued.js";
+import { DEAD, isDead, issuedFor, keepIssued } from "./issued.js";
 import { ReachMap } from "./reach.js";
 import { copyable, setupLines } from "./setup.js";
 import { showOutcome, SitePicker } from "./site-picker.js";
 
 const PATIENCE_MS = 15_000;
 const REFRESH_MS = 10_000;
+const NEAR_KM = 10; // as in cluster/joining.py
 const USES = {
   yes: ["good", "is being used"],
   partly: ["caution", "is partly used"],
@@ -18,7 +19,7 @@ const USES = {
 let gateways = [];
 fetch("gateways").then(async (answer) => (gateways = await answer.json()));
 
-let secret, picker, reach, shownSite, refresh;
+let secret, picker, reach, shown, deadUuid, refresh;
 const ask = (path, options) =>
   new Api(secret, gateways).request(path, { timeoutMs: PATIENCE_MS, final: [403, 429], ...options });
 
@@ -62,23 +63,30 @@ function statusOf(status) {
 }
 
 /** Only the owner's key is shown the site. */
-function showOwners({ site, surveyed, setup }) {
+function showOwners(status) {
+  const { site, surveyed } = status;
   byId("site").hidden = byId("reach").hidden = byId("setup").hidden = !site;
   if (!site) return;
   picker ??= new SitePicker(byId("site"));
   reach ??= new ReachMap(ask);
-  if (!shownSite) reach.show();
-  if (shownSite !== JSON.stringify(site)) picker.show(site); // or it would undo their typing
-  shownSite = JSON.stringify(site);
+  const hasMoved = JSON.stringify(shown?.site) !== JSON.stringify(site);
+  if (hasMoved) picker.show(site); // or it would undo their typing
+  if (hasMoved || reach.isOld) reach.show(hasMoved);
+  shown = status;
   picker.showSurvey(surveyed);
   render(surveyed && offer(site, surveyed), byId("surveyed"));
+  if (issuedFor(secret).site) keepIssued(secret, { site });
+  showSetup();
+}
+
+function showSetup() {
   const issued = issuedFor(secret);
-  if (issued.site) keepIssued(secret, { site });
+  const uuid = issued.uuid !== deadUuid && issued.uuid;
   render(
     [
       html("h2", {}, "Feeding"),
-      issued.uuid && copyable("The UUID that this tab was given. Save it", "new-uuid", issued.uuid),
-      setupLines(issued.uuid ? issued.setup : setup),
+      uuid ? copyable("The UUID that this tab was given. Save it", "new-uuid", uuid) : problem(issued.uuid && DEAD),
+      setupLines(uuid ? issued.setup : shown.setup),
       quiet("If the UUID is lost or known to others, replace it. The old one stops at once."),
       html("button", { onclick: replaceUuid }, "Replace the UUID"),
     ],
@@ -106,12 +114,17 @@ async function change(work, done) {
   );
   if (key !== secret) return;
   showOutcome(...outcome);
+  showSetup();
   await show();
 }
 
 const sendSite = async () => ask("receiver/site", { method: "POST", body: picker.site });
 
-const save = () => change(sendSite, "The site is saved.");
+function save() {
+  const awayKm = picker.kmFrom(shown.site);
+  const question = () => `That is ${km(awayKm)} from its present site, so it goes on probation again. Save it?`;
+  if (shown.probation || !(awayKm > NEAR_KM) || confirm(question())) change(sendSite, "The site is saved.");
+}
 
 async function issueUuid(key) {
   try {
@@ -129,8 +142,11 @@ const replaceUuid = () =>
 
 async function show() {
   const asked = secret;
-  const answer = await ask("receiver").catch((error) => ({ error }));
+  const { uuid } = issuedFor(asked);
+  const status = ask("receiver").catch((error) => ({ error }));
+  const [answer, dead] = await Promise.all([status, uuid && isDead(uuid, gateways)]);
   if (asked !== secret) return;
+  deadUuid = dead && uuid;
   render(answer.error ? problem(answer.error.message) : statusOf(answer), byId("status"));
   byId("status").hidden = false;
   const isRefused = answer.error?.status === 401;
@@ -140,9 +156,11 @@ async function show() {
 }
 
 function check() {
-  [secret, shownSite] = [secretIn(byId("uuid").value)];
-  render(quiet("Checking…"), byId("status"));
+  [secret, shown] = [secretIn(byId("uuid").value)];
   byId("status").hidden = false;
+  if (!secret) return render(problem("Paste the key or the UUID."), byId("status"));
+  sessionStorage.receiverKey = secret;
+  render(quiet("Checking…"), byId("status"));
   showOutcome("quiet", "");
   showOwners({});
   show();

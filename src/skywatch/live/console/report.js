@@ -6,6 +6,7 @@ import { circleOf, titleOf } from "./items.js";
 import { kindsIn, target } from "./list.js";
 import { spanOf } from "./map.js";
 import { Resource } from "./resource.js";
+import { unheardNote } from "./unheard.js";
 
 const ANSWER_MS = 15_000;
 const EVERY_MS = 5000;
@@ -64,6 +65,7 @@ export class ReportPage {
       ),
       problem(report.delayed && "Alerts were delayed when this was made. It may be incomplete."),
       problem(this.report.error && `This report is out of date. ${this.report.error}`),
+      unheardNote(report.unheard),
       facts(summary(report)),
       html("h4", {}, "Draft NOTAM"),
       html("pre", {}, report.notam),

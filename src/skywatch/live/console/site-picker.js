@@ -60,7 +60,13 @@ export class SitePicker {
       if (value >= least && value <= most) return [name, value];
       throw new Error(`The ${words} must be a decimal number from ${least} to ${most}.`);
     };
-    return Object.fromEntries(Object.entries(FIGURES).map(read));
+    const site = Object.fromEntries(Object.entries(FIGURES).map(read));
+    if (!site.lat && !site.lon) throw new Error("0, 0 is in the Atlantic. Click the map where the antenna is.");
+    return site;
+  }
+
+  kmFrom({ lat, lon }) {
+    return this.#pin.getLatLng().distanceTo([lat, lon]) / 1000;
   }
 
   /** The fields as they stand, right or wrong. */

@@ -1,6 +1,6 @@
 """Gaps: parts of an operator's region that have gone blind. The dispatcher's state holds them.
 
-A gap is told when it opens, when it has doubled, halved or spread beyond its circle, and when it
+A gap is told when it opens, when it has doubled, halved or spread to other cells, and when it
 ends. It is called restored only once its own cells are heard again, so neither a calibrator that
 forgets what was lost nor a change of regions can restore it. It is then told at its worst.
 """
@@ -18,7 +18,7 @@ from skywatch.base.jit import Array
 from skywatch.cluster.registry import Operator
 from skywatch.core.coverage.grades import FLOORS_FT, USUAL_S, Coverage, Grade
 from skywatch.formats.alerts import next_seqs
-from skywatch.formats.coverage import Gap, GapNotice
+from skywatch.formats.coverage import Gap, GapNotice, decode_coverage, encode_coverage
 from skywatch.live.delivery.region_cells import RegionCells, middles
 from skywatch.live.delivery.stories import circle, length, points
 
@@ -28,6 +28,7 @@ FEWEST_CELLS: Final = 5
 _APART_KM = 150.0  # lost cells that are further apart than this are in different gaps
 _LISTED_S = 600.0  # after its end
 _OUTSIDE = 0.05  # of a gap's cells, its circle leaves out this share
+_UNNAMED = 0.25  # of its cells, whose airspace its last notice may not name
 _PROBES = 100
 _STILL_BLIND = 0.1  # of a gap's probes, when it counts as restored
 
@@ -88,9 +89,11 @@ def _changes(whole: Coverage, own: Coverage, places: Array, told: list[Gap]) -> 
             now = replace(now, worst=_at_worst(gap))
             untold = length(points(places[rows]) - points([(gap.lat, gap.lon)])) > gap.radius_km
             has_spread = untold.sum() >= _OUTSIDE * len(rows) + fewest
-            if has_spread or now.area_km2 >= 2 * gap.area_km2 or _top(now) > _top(gap):
+            named = decode_coverage(gap.lost).cells if gap.lost else own.cells
+            has_shifted = (~np.isin(own.cells[rows], named)).sum() >= _UNNAMED * len(rows) + fewest
+            if has_spread or now.area_km2 >= 2 * gap.area_km2 or now.top_ft() > gap.top_ft():
                 yield replace(now, renewed=own.time)
-            elif 2 * now.area_km2 <= gap.area_km2:
+            elif 2 * now.area_km2 <= gap.area_km2 or has_shifted:
                 yield replace(now, renewed=gap.renewed)
         free &= ~members
     for patch, count in zip(*np.unique(patches[free], return_counts=True), strict=True):
@@ -114,16 +117,8 @@ def _blind_share(own: Coverage, gap: Gap) -> float:
     return float((own.grades[rows, bands] <= Grade.LOST).sum() / len(gap.probes))
 
 
-def _top(gap: Gap) -> float:
-    return gap.below_ft or np.inf
-
-
 def _at_worst(gap: Gap) -> Gap:
-    """Returns it with the largest extent and the highest level that it has been told to have."""
-    told = gap, gap.worst or gap
-    largest = max(told, key=lambda each: each.area_km2)
-    extent = {name: getattr(largest, name) for name in ("lat", "lon", "radius_km", "area_km2")}
-    return replace(gap, **extent, below_ft=max(told, key=_top).below_ft, probes={}, worst=None)
+    return replace(gap.at_worst([gap, gap.worst or gap]), probes={}, worst=None)
 
 
 def _gap(own: Coverage, places: Array, rows: Array) -> Gap:
@@ -141,4 +136,5 @@ def _gap(own: Coverage, places: Array, rows: Array) -> Gap:
         area_km2=len(rows) * hexagons.CELL_KM2,
         below_ft=(*FLOORS_FT, None)[bands.max() + 1],
         probes=dict(zip(own.cells[rows[::step]].tolist(), bands[::step].tolist(), strict=True)),
+        lost=encode_coverage(Coverage(own.time, own.cells[rows], own.grades[rows])),
     )

@@ -16,8 +16,10 @@ import numpy as np
 from skywatch.base import hexagons
 from skywatch.base.jit import Array
 from skywatch.cluster.logs import INTERFERENCE, INTERFERENCE_DAYS
+from skywatch.core.coverage.grades import Grade
 from skywatch.core.engine.outcome import Outcome
 from skywatch.core.engine.tracking.tracker import CENSUS_S
+from skywatch.formats import coverage
 from skywatch.formats.reports import (
     BAND_FLOORS_FL,
     COLUMNS,
@@ -114,13 +116,28 @@ class PassCounter:
 
 async def save(store: Store, entries: deque[Passes]) -> None:
     """Each leaves the queue as it is sent, since one that was saved twice would count twice."""
-    ledger = await store.ledger(INTERFERENCE)
-    while True:
-        await asyncio.sleep(1)
-        while entries:
-            number = await ledger.append(encode_passes(entries.popleft()))
-            if number > KEPT_ENTRIES and number % _TRIM_ENTRIES == 0:
-                await ledger.trim(number - KEPT_ENTRIES)
+    ledger, newest = await store.ledger(INTERFERENCE), b""
+    async with store.bus.subscribe(coverage.SUBJECT) as maps:
+        while True:
+            await asyncio.sleep(1)
+            newest = [newest, *(each.data for each in maps.drain())][-1]
+            while entries:
+                passes = await asyncio.to_thread(_with_blind, entries.popleft(), newest)
+                number = await ledger.append(encode_passes(passes))
+                if number > KEPT_ENTRIES and number % _TRIM_ENTRIES == 0:
+                    await ledger.trim(number - KEPT_ENTRIES)
+
+
+def _with_blind(passes: Passes, newest_map: bytes) -> Passes:
+    """One receiver can place a flight, but cannot show that it was spared."""
+    found = coverage.decode_coverage(newest_map) if newest_map else coverage.UNKNOWN
+    found = found if found.time >= passes.time else coverage.UNKNOWN
+    flights = passes.counts[:, :COLUMNS:2]
+    is_heard = hexagons.rows_for(passes.cells, found.cells, found.grades) >= Grade.THIN
+    blind = flights[:, 1:] * ~is_heard
+    of_no_level = (flights[:, 0] - flights[:, 1:].sum(axis=1)) * ~is_heard[:, 0]
+    counts = [passes.counts[:, :COLUMNS], blind.sum(axis=1) + of_no_level, blind]
+    return passes._replace(counts=np.column_stack(counts).astype(np.int32))
 
 
 async def add_up_days(store: Store) -> None:

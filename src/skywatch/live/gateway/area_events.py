@@ -18,7 +18,7 @@ from skywatch.live.delivery.stories import Story, summarise
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.airspace import CHARTS
 from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, read_query
-from skywatch.live.gateway.incidents import GEOJSON, dated, summary
+from skywatch.live.gateway.incidents import GEOJSON, dated, summary, unheard_in
 from skywatch.live.gateway.index import INDEX, SEARCHES
 from skywatch.live.gateway.maps import MAPS
 from skywatch.live.gateway.queue import Queue
@@ -45,6 +45,7 @@ async def area_events(request: web.Request) -> web.Response:
     if request.query:
         async with gateway.patience(), request.app[SEARCHES].turn(operator):
             past, head["next"] = await request.app[INDEX].ask(lambda h: h.events(operator, window))
+            head["unheard"] = await unheard_in(request, operator, window)
         found = {each.area_event: found.get(each.area_event, each) for each in past}
     events, charts = [_marked(gateway, operator, it) for it in found.values()], request.app[CHARTS]
     names = await asyncio.to_thread(
@@ -88,10 +89,10 @@ async def report(request: web.Request) -> web.Response:
     async with gateway.patience(), request.app[REPORTS].turn(operator):
         account = await request.app[INDEX].ask(lambda history: history.account(event.area_event))
         spells = await request.app[INDEX].ask(lambda history: history.spells_of(event.area_event))
+        during = Window(event.spoofed_from, max(event.spoofed_from, event.issued))
+        head = dated(gateway, operator) | {"unheard": await unheard_in(request, operator, during)}
         chart = await maps.call(request.app[CHARTS].current)
-        made = dated(gateway, operator) | await maps.call(
-            make_report, event, spells, account, operator, chart
-        )
+        made = head | await maps.call(make_report, event, spells, account, operator, chart)
     if request.path.endswith(".csv"):
         return web.Response(text=await maps.call(forms.as_csv, made), content_type="text/csv")
     if request.match_info["geojson"]:

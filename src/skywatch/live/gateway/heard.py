@@ -4,6 +4,7 @@ import asyncio
 import functools
 import math
 from collections.abc import Iterable
+from itertools import chain
 from typing import NamedTuple
 
 import msgspec
@@ -11,10 +12,15 @@ import numpy as np
 import shapely
 
 from skywatch.base import squares
+from skywatch.base.unix_time import LATEST
 from skywatch.cluster.registry import Operator
+from skywatch.core.coverage.roll import ROUND_S, SILENT_ROUNDS
 from skywatch.formats.regions import region_polygons
 from skywatch.live.delivery.excerpts import DELAYED_S, Watermark
+from skywatch.live.gateway.history import AlertTables
+from skywatch.live.gateway.searches import Window
 
+_FOUND_S = (SILENT_ROUNDS + 1) * ROUND_S  # from a silence until its gap opens
 _STEP_DEGREES = 0.1  # along a border
 
 _overlap = functools.lru_cache(maxsize=4096)(squares.overlap)
@@ -36,6 +42,33 @@ def heard(shards: Iterable[Watermark], place: bytes, time: float) -> Heard:
         if each.overdue and not lacks:
             lacks = any(_overlap(runs, place) for runs in each.lacking or [squares.EVERYWHERE])
     return Heard(through, lacks or abs(time - through) > DELAYED_S, partial)
+
+
+class Unheard(msgspec.Struct):
+    """A time of which an empty answer is no all-clear."""
+
+    since: float
+    until: float
+    gap: str | None = None  # None if it was so everywhere
+
+
+def unheard(
+    history: AlertTables, operator: str | None, window: Window, now: float
+) -> list[Unheard]:
+    """The same for the past, in an operator's region or else in the whole network.
+
+    The future is listed only for a window that lies wholly in it.
+    """
+    since, until = window.since, min(window.until, now if window.since <= now else LATEST)
+    edges = [since, *chain(*history.runs(since, until)), until]
+    found = [*map(Unheard, edges[::2], edges[1::2])]
+    if operator:
+        for gap in history.gaps(operator, Window(since, until + _FOUND_S))[0]:
+            found.append(
+                Unheard(gap.since - _FOUND_S, gap.issued if gap.ending else until, gap.gap)
+            )
+    cut = (Unheard(max(it.since, since), min(it.until, until), it.gap) for it in found)
+    return sorted((it for it in cut if it.since < it.until), key=lambda it: it.since)
 
 
 class Places:

@@ -12,8 +12,9 @@ from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Notice
 from skywatch.formats.coverage import Gap, GapNotice
 from skywatch.formats.reports import Account, Flight, Footprint
 from skywatch.formats.spells import LAPSES_S, Spell
-from skywatch.formats.steps import decode_step
+from skywatch.formats.steps import Position, Step, decode_step
 from skywatch.live.delivery.passes import HOUR_S
+from skywatch.live.delivery.reading import POSITION_STEP_S
 from skywatch.live.delivery.stories import Story
 from skywatch.live.gateway.checked_tables import CheckedTables, marks_for, sound
 from skywatch.live.gateway.reports.digests import digest_of
@@ -21,7 +22,7 @@ from skywatch.live.gateway.searches import Search, SpellSearch, Window, callsign
 from skywatch.migrations.spells import spells_in
 from skywatch.storage.log import Entry
 
-FILE: Final = "history-8.sqlite"
+FILE: Final = "history-9.sqlite"
 """The number changes with the tables, since a new file is simply filled from the log."""
 ANY_FILE: Final = "history-*.sqlite*"
 
@@ -61,10 +62,15 @@ CREATE INDEX IF NOT EXISTS noticed_by_event# ON noticed# (event, operator, time)
 CREATE TABLE IF NOT EXISTS flights# (key PRIMARY KEY, flight, crc) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS footprints# (event PRIMARY KEY, footprint, crc);
 CREATE TABLE IF NOT EXISTS gaps# (
-    operator, gap, notice, crc, PRIMARY KEY (operator, gap)
+    operator, gap, issued, notice, crc, PRIMARY KEY (operator, gap, issued)
 ) WITHOUT ROWID;
+-- The unbroken times in which messages were being judged, and the shards' position at the end.
+CREATE TABLE IF NOT EXISTS runs# (since PRIMARY KEY, until, position, crc) WITHOUT ROWID;
 """
 _ENDLESS = 34  # the size of a span that goes on: longer than all Unix time
+_STEP_DUE_S = POSITION_STEP_S + 10.0  # which leaves time for a failover
+_TICK_DUE_S = 5.0
+_AHEAD_S = 600.0  # of the last step, for which what goes on is taken to last
 _MOST_MERGERS = 16  # of one spell, that are followed
 _SIZES = f"(VALUES {', '.join(f'({size})' for size in range(_ENDLESS + 1))})"
 
@@ -76,6 +82,7 @@ _event = msgspec.msgpack.Decoder(AreaEvent).decode
 _flight = msgspec.msgpack.Decoder(Flight).decode
 _footprint = msgspec.msgpack.Decoder(Footprint).decode
 _spell = msgspec.msgpack.Decoder(Spell).decode
+_position = msgspec.msgpack.Decoder(Position).decode
 _gap = msgspec.msgpack.Decoder(Gap).decode
 
 
@@ -83,6 +90,19 @@ class _Row(NamedTuple):
     time: float
     name: str
     alert: int = 0
+
+
+class _Run(NamedTuple):
+    since: float
+    until: float
+    position: Position
+
+    def goes_on_to(self, step: Step[Any]) -> bool:
+        """A stopped cluster saves no step, and one that hears nothing has hardly any ticks."""
+        before, after = self.position, step.position
+        ticks = max(map(int.__sub__, after.numbers, before.numbers), default=0)
+        ticks = ticks if before.generation == after.generation else max(after.numbers)
+        return step.time - self.until <= min(_STEP_DUE_S, _TICK_DUE_S * (ticks + 1))
 
 
 class AlertTables(CheckedTables):
@@ -95,7 +115,12 @@ class AlertTables(CheckedTables):
 
     def add(self, entries: Sequence[Entry]) -> None:
         with self._db:
+            run = self._last_run()
             for step in (decode_step(entry.data) for entry in entries):
+                if run and not run.goes_on_to(step):
+                    self._end_run(run)
+                    run = None
+                run = _Run(run.since if run else step.time, step.time, step.position)
                 for delivery in step.deliveries:
                     self._add_alert(delivery, step.time)
                 for spell in spells_in(step):
@@ -106,6 +131,8 @@ class AlertTables(CheckedTables):
                     self._add_notice(notice, step.time)
                 for told in step.gaps:
                     self._add_gap(told)
+            assert run
+            self._replace("runs#", "since", *run[:2], _encode(run.position))
             self._end_lapsed_spells(step.watched_until)
             while self._changed_hours:
                 self._replace("digests#", "hour", self._changed_hours.pop(), None)
@@ -223,8 +250,28 @@ class AlertTables(CheckedTables):
 
     def gap(self, operator: str, name: str) -> Gap | None:
         """As its last notice to this operator left it."""
-        row = self._find("gaps# WHERE operator = ? AND gap = ?", operator, name)
-        return _gap(row[2]) if row else None
+        return next(reversed(self.notices_of_gap(operator, name)), None)
+
+    def notices_of_gap(self, operator: str, name: str) -> list[Gap]:
+        query = "SELECT * FROM gaps# WHERE operator = ? AND gap = ? ORDER BY issued"
+        return [_gap(row[3]) for row in self._search(query, (operator, name))]
+
+    def runs(self, since: float, until: float) -> list[tuple[float, float]]:
+        """From the one before the period. The last may go on until its next step is overdue."""
+        first = "SELECT ifnull(max(since), 0) FROM runs# WHERE since <= ?"
+        query = f"SELECT * FROM runs# WHERE since >= ({first}) AND since < min(until, ?) ORDER BY 1"
+        last, rows = self._last_run(), self._search(query, (since, until))
+        return [(a, b + _STEP_DUE_S * bool(last and a == last.since)) for a, b, _ in rows]
+
+    def _last_run(self) -> _Run | None:
+        row = self._find("runs# ORDER BY since DESC LIMIT 1")
+        return _Run(row[0], row[1], _position(row[2])) if row else None
+
+    def _end_run(self, run: _Run) -> None:
+        if run.until > run.since:
+            self._replace("runs#", "since", *run[:2], _encode(run.position))
+        else:  # an idle cluster would add one with each step
+            self._delete("runs#", "since", run.since)
 
     def gaps(self, operator: str, window: Window) -> tuple[list[Gap], float | None]:
         names, more = self._overlapping("gap", operator, window)
@@ -252,6 +299,8 @@ class AlertTables(CheckedTables):
 
     def _across(self, kind: _Kind, operator: str, window: Window, time: float) -> list[str]:
         """Those with the window's labels that began before that time, and lasted until it."""
+        if (last := self._last_run()) and time > last.until + _AHEAD_S:
+            return []
         matches, labels = _matching(window)
         rows = self._search(
             f"SELECT spans#.* FROM {_SIZES} AS sizes CROSS JOIN spans# INDEXED BY spans_by_size#"
@@ -396,7 +445,7 @@ class AlertTables(CheckedTables):
 
     def _add_gap(self, notice: GapNotice) -> None:
         (operator,), gap = notice.seqs, notice.gap
-        self._replace("gaps#", "operator, gap", operator, gap.gap, _encode(gap))
+        self._replace("gaps#", "operator, gap, issued", operator, gap.gap, gap.issued, _encode(gap))
         self._add_span("gap", gap.gap, [operator], gap.since, gap.issued if gap.ending else None)
 
     def _add_account(self, account: Account) -> None:

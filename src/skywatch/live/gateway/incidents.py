@@ -14,9 +14,10 @@ from skywatch.live.delivery.stories import Story
 from skywatch.live.gateway import geojson
 from skywatch.live.gateway.evidence import read_evidence
 from skywatch.live.gateway.gateway import GATEWAY, Gateway, json_response, read_query
+from skywatch.live.gateway.heard import Unheard, unheard
 from skywatch.live.gateway.index import INDEX, SEARCHES
 from skywatch.live.gateway.queue import QUEUED_S, Queue
-from skywatch.live.gateway.searches import Search
+from skywatch.live.gateway.searches import Search, Window
 
 INCIDENT = r"/v1/incidents/{incident:[0-9a-f]{6}-[0-9]{1,10}}"
 GEOJSON = r"{geojson:(\.geojson)?}"
@@ -38,6 +39,7 @@ async def incidents(request: web.Request) -> web.Response:
         if request.query:
             index = request.app[INDEX]
             stories, head["next"] = await index.ask(lambda h: h.incidents(operator, search))
+            head["unheard"] = await unheard_in(request, operator, search)
         else:
             stories += gateway.alerts.current(operator).values()
         summaries = list[dict[str, Any]]()
@@ -88,6 +90,12 @@ def dated(
     """`job` is the dispatcher's side job that the answer depends on."""
     is_delayed = gateway.alerts_delayed(operator) or gateway.alerts_stalled(job)
     return {"time": gateway.node.now(), "delayed": is_delayed}
+
+
+async def unheard_in(request: web.Request, operator: str | None, window: Window) -> list[Unheard]:
+    """Every answer about a period has this."""
+    now = request.app[GATEWAY].node.now()
+    return await request.app[INDEX].ask(lambda history: unheard(history, operator, window, now))
 
 
 def summary(gateway: Gateway, operator: str, story: Story) -> dict[str, Any]:

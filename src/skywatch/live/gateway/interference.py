@@ -6,6 +6,7 @@ import math
 from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from skywatch.cluster.logs import INTERFERENCE, INTERFERENCE_DAYS
@@ -13,8 +14,9 @@ from skywatch.formats.reports import BAND_FLOORS_FL, COLUMNS, Passes, time_of_pa
 from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.delivery.passes import DAY_S, HOUR_S, first_entry_from, with_entries
 from skywatch.live.gateway.gateway import GATEWAY, bad_query, read_query
-from skywatch.live.gateway.incidents import GEOJSON, dated
+from skywatch.live.gateway.incidents import GEOJSON, dated, unheard_in
 from skywatch.live.gateway.maps import MAPS, Maps
+from skywatch.live.gateway.searches import Window
 from skywatch.storage.log import Ledger, Store, Trimmed
 
 MOST_DAYS: Final = 367
@@ -110,8 +112,11 @@ async def interference(request: web.Request) -> web.Response:
     hours, bands = _hours(span, gateway.node.now()), _bands(span)
     async with gateway.patience():
         (_, cells, counts), hours = await request.app[HOURS].total(hours)
-    head = dated(gateway, operator.id, Job.MAP) | {"since": hours.start, "until": hours.stop}
-    table = cells, counts.reshape(-1, COLUMNS // 2, 2)[:, bands].sum(axis=1)
+        unheard = await unheard_in(request, operator.id, Window(hours.start, hours.stop))
+    head = dated(gateway, operator.id, Job.MAP)
+    head |= {"since": hours.start, "until": hours.stop, "unheard": unheard}
+    columns = counts[:, :COLUMNS:2], counts[:, 1:COLUMNS:2], counts[:, COLUMNS:]
+    table = cells, np.column_stack([each[:, bands].sum(axis=1) for each in columns])
     return await request.app[MAPS].response(request, operator, head, table, describe)
 
 
@@ -140,7 +145,7 @@ def _hours(span: _Span, now: float) -> range:
 
 
 def _bands(span: _Span) -> slice:
-    """Returns which pairs of counts to add up. The first has every level, known or not."""
+    """Returns which counts to add up. The first has every level, known or not."""
     if span.min_fl is None and span.max_fl is None:
         return slice(1)
     edges, lowest = [*BAND_FLOORS_FL, None], span.min_fl or 0
@@ -150,8 +155,13 @@ def _bands(span: _Span) -> slice:
 
 
 def describe(counts: list[int]) -> dict[str, Any]:
-    """One affected flight is left out of the `level`, since it may be a broken one."""
-    flights, affected = max(counts), counts[1]  # a change of dispatcher can lose a flight's entry
-    share = (affected - 1) / flights
-    level = "high" if share > HIGH_SHARE else "medium" if share >= MEDIUM_SHARE else "low"
-    return {"flights": flights, "affected": affected, "level": level}
+    """It is `low` only if most flights were seen to be spared."""
+    flights, affected, blind = max(counts), *counts[1:]  # a failover can lose a flight's entry
+    level = often(flights, affected) or ("low" if 2 * (affected + blind) < flights else "unknown")
+    return {"flights": flights, "affected": affected, "unchecked": blind, "level": level}
+
+
+def often(flights: int, affected: int) -> str | None:
+    """One affected flight is left out, since it may be a broken one."""
+    share = (affected - 1) / max(flights, affected, 1)
+    return "high" if share > HIGH_SHARE else "medium" if share >= MEDIUM_SHARE else None

@@ -356,11 +356,12 @@ paths:
                     type: array
                     items:
                       $ref: "#/components/schemas/Cells"
-                      required: [flights, affected, level]
+                      required: [flights, affected, unchecked, level]
                       properties:
                         flights: { type: integer, description: In each of its cells. }
                         affected: { type: integer }
-                        level: { enum: [low, medium, high] }
+                        unchecked: { type: integer, description: Those that came while it was blind at their level. }
+                        level: { enum: [unknown, low, medium, high] }
         default: { $ref: "#/components/responses/Error" }
   /v1/interference.geojson:
     get:
@@ -433,8 +434,9 @@ paths:
             application/json:
               schema:
                 $ref: "#/components/schemas/Dated"
-                required: [state, legs, area_events]
+                required: [state, legs, area_events, partial]
                 properties:
+                  partial: { $ref: "#/components/schemas/Partial" }
                   state: { $ref: "#/components/schemas/RouteState" }
                   area_events: { type: array, items: { type: object } }
                   legs:
@@ -681,8 +683,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [day, since, until, areas]
+                required: [day, since, until, areas, unheard]
                 properties:
+                  unheard: { $ref: "#/components/schemas/Unheard" }
                   areas:
                     type: array
                     items:
@@ -769,6 +772,17 @@ components:
       properties:
         time: { type: number }
         delayed: { type: boolean, description: The answer may be out of date. }
+        unheard: { $ref: "#/components/schemas/Unheard" }
+    Unheard:
+      type: array
+      description: In every answer about a period, the parts of it in which the region was not all heard.
+      items:
+        type: object
+        required: [since, until, gap]
+        properties:
+          since: { type: number }
+          until: { type: number }
+          gap: { type: [string, "null"], description: Null if nothing was judged anywhere. }
     Partial:
       type: boolean
       description: An ingest node is out of reach or behind. What only it heard may come late.
@@ -1076,6 +1090,10 @@ components:
         radius_km: { type: number }
         area_km2: { type: number }
         below_ft: { type: [integer, "null"], description: Null if some of it is lost at every level. }
+        stages:
+          type: array
+          description: Only in a search. Each size that it has had, with the five fields above.
+          items: { type: object, required: [since, until, lat, lon, radius_km, area_km2, below_ft] }
         mark: { $ref: "#/components/schemas/Mark" }
         note: { type: [string, "null"] }
         marked_by: { type: [string, "null"], description: "The token's name, or else its id." }

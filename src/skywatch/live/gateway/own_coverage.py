@@ -7,6 +7,7 @@ from typing import Any, Final
 import msgspec
 from aiohttp import web
 
+from skywatch.base.sphere import apart_km
 from skywatch.base.unix_time import UnixTime
 from skywatch.cluster.logs import CELLS
 from skywatch.core.coverage.reach import BEARINGS_DEG, reach_km
@@ -21,6 +22,7 @@ from skywatch.storage.log.search import bisect_log
 LEVELS_FT: Final = 10_000, 20_000, 35_000
 READING = web.AppKey("reading cells", asyncio.Lock)
 
+_SAME_SITE_KM: Final = 10.0
 _FOOT_M: Final = 0.3048
 _RESTS: Final = 3  # times as long as an answer took, since each reads every receiver's cells
 
@@ -66,16 +68,26 @@ async def _version_at(history: History, when: float | None) -> Version | None:
 def _told(version: Version, name: str, first_row: int) -> dict[str, Any] | None:
     """A receiver that has moved has several rows, of which the last was then in force.
 
+    What it has not learned again since a small correction is taken from the rows before.
     Those from before the key are left out, since its id may have been somebody else's.
     """
     sites, cells = read_cells(version)
     if not (rows := [row for row, own in enumerate(sites.ids) if own == name and row >= first_row]):
         return None
     site = sites.places[rows[-1]]
+    apart = apart_km(site["lat"], site["lon"], sites.places["lat"][rows], sites.places["lon"][rows])
+    near = [row for row, km in zip(rows, apart, strict=True) if km < _SAME_SITE_KM][::-1]
+
+    def newest_km(feet: int) -> list[float | None]:
+        by_bearing = zip(
+            *(reach_km(sites, cells, row, feet * _FOOT_M) for row in near), strict=True
+        )
+        return [next((km for km in each if km is not None), None) for each in by_bearing]
+
     return {
         "time": version.stamp.made,
         "lat": float(site["lat"]),
         "lon": float(site["lon"]),
         "bearings_deg": BEARINGS_DEG.tolist(),
-        "reach_km": {ft: reach_km(sites, cells, rows[-1], ft * _FOOT_M) for ft in LEVELS_FT},
+        "reach_km": {ft: newest_km(ft) for ft in LEVELS_FT},
     }

@@ -18,9 +18,10 @@ from skywatch.history.archive.tables.frames import heads_of
 from skywatch.history.archive.trimming import shards_of
 from skywatch.live.gateway import own_rows
 from skywatch.live.gateway.gateway import GATEWAY, bad_query, json_response, read_query
-from skywatch.live.gateway.incidents import dated, reading_the_past
+from skywatch.live.gateway.incidents import dated, reading_the_past, unheard_in
 from skywatch.live.gateway.past_regions import PastRegions
 from skywatch.live.gateway.queue import QUEUED_S, Queue
+from skywatch.live.gateway.searches import Window
 
 LONGEST_S: Final = {"verdicts": 30.0, "tracks": 150.0}
 EVERY_S: Final = 5.0
@@ -52,6 +53,7 @@ async def playback(request: web.Request) -> web.Response:
     head["complete"] = gateway.feed.judged_through() >= period.until
     history, turn = History(node.config, node.store, node.registry), request.app[QUEUE].turn
     async with gateway.patience(QUEUED_S), turn(operator), reading_the_past(gateway):
+        head["unheard"] = await unheard_in(request, operator, Window(period.since, period.until))
         extent, regions = await _extent(request), await _regions(request, operator)
         read, cut = (own_rows.tracks, _plain) if kind == "tracks" else (own_rows.verdicts, _thinned)
         found = read(history, extent, Selection(period), operator, node.registry, regions)

@@ -16,8 +16,11 @@ from skywatch.base import hexagons
 from skywatch.formats.reports import Passes
 from skywatch.live.delivery.passes import DAY_S, HOUR_S
 from skywatch.live.gateway.gateway import GATEWAY, read_query
-from skywatch.live.gateway.interference import HOURS, describe
+from skywatch.live.gateway.heard import Unheard
+from skywatch.live.gateway.incidents import unheard_in
+from skywatch.live.gateway.interference import HOURS, often
 from skywatch.live.gateway.maps import MAPS
+from skywatch.live.gateway.searches import Window
 
 _KEPT: Final = 64
 _KEPT_S: Final = 300.0
@@ -54,16 +57,17 @@ async def public_map(request: web.Request) -> web.Response:
     answers, key = app[ANSWERS], (hours, now // _KEPT_S)
     if not (body := answers.made.get(key)):
         async with gateway.patience(), answers.making:
-            body = answers.made.get(key) or await app[MAPS].call(
-                _body, *await app[HOURS].total(hours)
-            )
+            if not (body := answers.made.get(key)):
+                passes, hours = await app[HOURS].total(hours)
+                unheard = await unheard_in(request, None, Window(hours.start, hours.stop))
+                body = await app[MAPS].call(_body, passes, hours, unheard)
             answers.made = dict([*answers.made.items(), (key, body)][-_KEPT:])
     return web.Response(body=body, content_type="application/json")
 
 
-def _body(passes: Passes, hours: range) -> bytes:
+def _body(passes: Passes, hours: range, unheard: list[Unheard]) -> bytes:
     rows = np.flatnonzero(passes.counts[:, 1] > 1)
-    levels = np.array([describe(each)["level"] for each in passes.counts[rows, :2].tolist()], str)
+    levels = np.array([often(*each) for each in passes.counts[rows, :2].tolist()], str)
     cells = {
         name: hexagons.names(passes.cells[rows[levels == name]]) for name in ("medium", "high")
     }
@@ -72,6 +76,7 @@ def _body(passes: Passes, hours: range) -> bytes:
             "day": datetime.fromtimestamp(hours.start, UTC).date(),
             "since": hours.start,
             "until": hours.stop,
+            "unheard": unheard,
             "areas": [{"level": name, "cells": own} for name, own in cells.items() if own],
         }
     )

@@ -82,12 +82,14 @@ async def route(request: web.Request) -> web.Response:
         fixes = await app[MAPS].call(_fixes, wanted.waypoints)
         last_day, _ = await app[interference.HOURS].total(interference.last_day(gateway.node.now()))
         await gateway.alerts.catch_up()
-        head, areas = dated(gateway), gateway.alerts.state.areas
+        head, areas = dated(gateway, operator.id), gateway.alerts.state.areas
+        head["partial"] = gateway.feed.heard(operator.id).partial
         events = [
             areas.describe(name, head["time"]) for name in areas.events if areas.going_on(name)
         ]
         circles = await app[INDEX].ask(lambda history: _circles(history, events, head["time"]))
-        sky = _Sky(events, circles, await coverage.standing_map(app), last_day, head["delayed"])
+        is_delayed = head["delayed"] or head["partial"]
+        sky = _Sky(events, circles, await coverage.standing_map(app), last_day, is_delayed)
         return json_response(head | await app[MAPS].call(_checked, fixes, sky, operator))
 
 
@@ -162,8 +164,8 @@ def _stretches(
     cells, inside = hexagons.cells_at(lat, lon), shapely.intersects_xy(region, lon, lat)
     level_ft = 100 * (start.fl + shares * (end.fl - start.fl))
     covers, inside = _coverage(sky.coverage, cells, level_ft, limit_km), inside[1:] & inside[:-1]
-    counts = _rows(sky.last_day.cells, sky.last_day.counts[:, :2], cells).tolist()
-    often = [any(each) and interference.describe(each)["level"] != "low" for each in counts]
+    counts = hexagons.rows_for(cells, sky.last_day.cells, sky.last_day.counts[:, :2]).tolist()
+    often = [interference.often(*each) for each in counts]
     struck: list[list[str]] = [[] for _ in range(count)]
     for event, circles in zip(sky.events, sky.circles, strict=True):
         within = (apart_km(lat[:, None], lon[:, None], *circles.T[:2]) <= circles[:, 2]).any(axis=1)
@@ -189,15 +191,7 @@ def _coverage(found: Coverage | None, cells: Array, level_ft: Array, limit_km: f
     if not found:
         return ["unknown"] * (len(cells) - 1)
     bands = np.searchsorted(FLOORS_FT, level_ft, "right") - 1
-    grades = _rows(found.cells, found.grades, cells)[np.arange(len(cells)), bands] * (bands >= 0)
+    grades = hexagons.rows_for(cells, found.cells, found.grades)[np.arange(len(cells)), bands]
+    grades *= bands >= 0
     worse = np.minimum(grades[1:], grades[:-1]).tolist()
     return [coverage.state_of(Grade(grade), limit_km) for grade in worse]
-
-
-def _rows(listed: Array, rows: Array, cells: Array) -> Array:
-    """Returns each cell's row, with zeros for one that is not listed."""
-    places = listed.searchsorted(cells)
-    is_listed = places < listed.searchsorted(cells, "right")
-    found = np.zeros((len(cells), rows.shape[1]), int)
-    found[is_listed] = rows[places[is_listed]]
-    return found

@@ -6,7 +6,7 @@ from aiohttp import web
 from skywatch.base.unix_time import UnixTime
 from skywatch.live.gateway.area_events import EVENT
 from skywatch.live.gateway.gateway import GATEWAY, json_response, read_query
-from skywatch.live.gateway.incidents import dated
+from skywatch.live.gateway.incidents import dated, unheard_in
 from skywatch.live.gateway.index import INDEX, SEARCHES
 from skywatch.live.gateway.searches import SpellSearch
 
@@ -22,6 +22,7 @@ async def spells(request: web.Request) -> web.Response:
     head["missed"] = [each for each in spans if each[0] < search.until and each[1] > search.since]
     async with gateway.patience(), request.app[SEARCHES].turn(operator):
         found, more = await index.ask(lambda history: history.spells(operator, search))
+        head["unheard"] = await unheard_in(request, operator, search)
     return json_response(head | {"spells": [spell.told() for spell in found], "next": more})
 
 

@@ -10,7 +10,7 @@ from skywatch.base.unix_time import UnixTime
 from skywatch.live.delivery.passes import DAY_S
 from skywatch.live.gateway.airspace import CHARTS
 from skywatch.live.gateway.gateway import GATEWAY, bad_query, json_response, read_query
-from skywatch.live.gateway.incidents import dated
+from skywatch.live.gateway.incidents import dated, unheard_in
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.queue import Queue
 from skywatch.live.gateway.reports import totals
@@ -38,10 +38,11 @@ async def statistics(request: web.Request) -> web.Response:
         digests = await app[INDEX].ask(lambda history: history.digests(since, until))
         window = Window(since, until, limit=1 << 30)
         events, _ = await app[INDEX].ask(lambda history: history.events(operator, window))
+        head["unheard"] = await unheard_in(request, operator, window)
         chart = await asyncio.to_thread(app[CHARTS].current)
         made = await asyncio.to_thread(totals.totals, digests, operator, since, until, chart)
     if request.path.endswith(".csv"):
-        text = await asyncio.to_thread(totals.as_csv, made)
+        text = await asyncio.to_thread(totals.as_csv, made, head["unheard"])
         return web.Response(text=text, content_type="text/csv")
     kinds = [each.kind for each in events if not each.merged_into]
     counts: dict[str, Any] = {kind: kinds.count(kind) for kind in ("jamming", "spoofing")}

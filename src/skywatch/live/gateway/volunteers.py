@@ -29,6 +29,7 @@ SILENT_S = 60.0
 _AT_ONCE = 2000  # receivers, so that streams go on meanwhile
 _PAUSE_S = 10.0
 _FOLLOW_S = 2.0
+_RECORD = "incidents_helped", "counted_since", "lately_helped"
 _SILENT = (
     "It is connected, but sends no aircraft's position. Unless its sky is empty, check the "
     "antenna, that its own map shows aircraft, and that it sends Beast output. If it feeds "
@@ -90,7 +91,9 @@ async def receiver(request: web.Request) -> web.Response:
             await asyncio.sleep(0.1)
         (state,) = await request.app[CALIBRATED].of([row])
     own, link = registry.receivers[row], receivers_in(answers).get(row)
-    dossier = await ask_calibrator(bus, row) if link else Dossier()
+    dossier = await ask_calibrator(bus, row)
+    if not link:  # only its record still holds
+        dossier = Dossier(**{name: getattr(dossier, name) for name in _RECORD})
     radio, clock = _in_force(registry, own.id, *state)
     status = describe(link, radio, clock, all_answered=len(answers) >= nodes)
     if status["state"] == "probation" and dossier.finding in ("misplaced", "unsteady"):

@@ -14,6 +14,7 @@ from skywatch.base.jit import Array
 from skywatch.formats.reports import BAND_FLOORS_FL
 from skywatch.live.airspace.chart import Chart
 from skywatch.live.delivery.passes import DAY_S
+from skywatch.live.gateway.heard import Unheard
 from skywatch.live.gateway.reports.digests import EFFECTS, own_rows
 
 MOST_AIRLINES: Final = 100
@@ -52,13 +53,13 @@ def totals(
         "airline": _by_airline(rows),
     }
     return {
-        "days": [f"{datetime.fromtimestamp(each * DAY_S, UTC):%F}" for each in days],
+        "days": [_day(each * DAY_S) for each in days],
         "all": added("all", np.arange(len(rows))),
         "by": {by: [added(*each) for each in own if len(each[1])] for by, own in groups.items()},
     }
 
 
-def as_csv(made: dict[str, Any]) -> str:
+def as_csv(made: dict[str, Any], unheard: list[Unheard]) -> str:
     """A row for each group and day that had a spell, after one for the group's whole period."""
     text = io.StringIO()
     writer = csv.writer(text)
@@ -69,7 +70,14 @@ def as_csv(made: dict[str, Any]) -> str:
             writer.writerow([by, name, "all", *(group[count] for count in _COUNTS)])
             daily = zip(made["days"], *(group["daily"][count] for count in _COUNTS), strict=True)
             writer.writerows([by, name, *row] for row in daily if row[1])
+    for each in unheard:
+        day, minutes = _day(each.since), round((each.until - each.since) / 60, 1)
+        writer.writerow(["unheard", each.gap or "everywhere", day, None, None, minutes])
     return text.getvalue()
+
+
+def _day(time: float) -> str:
+    return f"{datetime.fromtimestamp(time, UTC):%F}"
 
 
 def _numbered(keys: Array) -> Array:

@@ -1,0 +1,34 @@
+// What every page about the past says of the times in which the region was not all heard.
+
+import { html, link, span, utc } from "./dom.js";
+
+const NAMED = 5;
+
+const overlapS = (each, since, until) => Math.max(Math.min(each.until, until) - Math.max(each.since, since), 0);
+
+/** For how much of a period nothing was judged anywhere. */
+export const deafS = (unheard, since, until) =>
+  unheard.reduce((sum, each) => sum + (each.gap ? 0 : overlapS(each, since, until)), 0);
+
+/** Whether that is so for all of it that has passed. */
+export const wasDeaf = ({ unheard, since, until, time = until }) =>
+  since >= time || deafS(unheard, since, until) >= Math.min(until, time) - since - 1;
+
+export function unheardNote(unheard = []) {
+  if (!unheard.length) return null;
+  const line = ({ since, until, gap }) =>
+    html(
+      "p",
+      {},
+      gap ? link({ gap }, "Partly blind") : "Nothing was heard",
+      since ? ` from ${utc(since)}` : "",
+      until < 1e10 ? ` until ${utc(until)}.` : " on.",
+    );
+  const rest = unheard.slice(0, -NAMED);
+  return html(
+    "div",
+    { class: "caution unheard" },
+    unheard.slice(-NAMED).reverse().map(line),
+    rest.length > 0 && html("p", {}, `And ${rest.length} earlier, of ${span(rest.reduce((sum, it) => sum + it.until - it.since, 0))} in all.`),
+  );
+}
