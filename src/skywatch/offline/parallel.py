@@ -24,7 +24,7 @@ from skywatch.core.intake.quarantine import Reason
 from skywatch.core.learning.regions.together import Calibrators, Learners
 from skywatch.core.model.model import Model
 from skywatch.offline.looking_back import LookingBack, Looks
-from skywatch.offline.pipeline import NO_FRAMES, Pipeline
+from skywatch.offline.pipeline import NO_FRAMES, Input, Logged, Pipeline
 from skywatch.offline.stages import (
     Dealer,
     Frames,
@@ -54,7 +54,7 @@ _OTHER_STAGES: Final = 3 + len(_TEACHERS)
 _SECONDS_AHEAD: Final = 5
 _BRIDGED_TICKS: Final = 50
 
-_Second: TypeAlias = list[tuple[float, Array]]
+_Second: TypeAlias = list[Input]
 
 
 def pipeline_for(model: Model) -> Pipeline:
@@ -94,10 +94,11 @@ class ParallelPipeline(Pipeline):
                 yield from ((idle, NO_FRAMES) for idle in range(last + 1, tick))
             yield (last := tick), frames
 
-    def _judge_all(self, ticks: Iterable[tuple[float, Array]]) -> Iterator[Outcome]:
+    def judge_all(self, ticks: Iterable[Input]) -> Iterator[Outcome]:
         seconds = (list(second) for _, second in groupby(ticks, lambda tick: math.ceil(tick[0])))
         for second in seconds:
-            is_busy = sum(len(frames) for _, frames in second) > _BUSY_FRAMES * _SMALL_NETWORK
+            rows = (it.batch.receptions if isinstance(it, Logged) else it for _, it in second)
+            is_busy = sum(map(len, rows)) > _BUSY_FRAMES * _SMALL_NETWORK
             if is_busy and not (self._line or self._engine.review.looked):
                 self._study()
                 model = self.model.with_parts(**self._published)
@@ -107,7 +108,7 @@ class ParallelPipeline(Pipeline):
                 yield from self._line.judge_all(chain([second], seconds))
                 self.model = self._line.holder.model
             else:
-                yield from super()._judge_all(second)
+                yield from super().judge_all(second)
 
 
 class _Begun(NamedTuple):
@@ -167,20 +168,22 @@ class _Line:
         yield from self._collect(begun, 0)
 
     def _begin(self, second: _Second) -> _Begun:
-        news, now = self._news(second[0][0]), second[-1][0]
+        news, (now, last) = self._news(second[0][0]), second[-1]
         self.intake.call(take_in, Frames("frames").put(second), ticks := Ticks("ticks"))
         shares = [Ticks("share") for _ in self._shards]
         judged, samples = [Outcomes("judged") for _ in shares], [Lesson("samples") for _ in shares]
         self._dealer.call(Dealer.deal, ticks, shares)
         reviews, self._reviews = self._reviews, [NO_REVIEW] * len(shares)
+        held = [it.held_from if isinstance(it, Logged) else math.inf for _, it in second]
+        on_probation = last.on_probation if isinstance(last, Logged) else None
         standings = [
-            shard.call(Shard.judge, shares[i], reviews[i], judged[i], samples[i])
+            shard.call(Shard.judge, shares[i], held, reviews[i], judged[i], samples[i])
             for i, shard in enumerate(self._shards)
         ]
         self._gatherer.call(Gatherer.lessons, samples, lesson := Lesson("lesson"))
         gathered = self._gatherer.call(Gatherer.outcomes, judged, outcomes := Outcomes("outcomes"))
         for teacher, takes_s in zip(self._teachers, _TEACHERS.values(), strict=True):
-            teacher.call(Teacher.study, lesson, now, parts := Parts("parts"))
+            teacher.call(Teacher.study, lesson, now, on_probation, parts := Parts("parts"))
             self._coming.append((now + takes_s, parts))
         return _Begun(now, news, standings, gathered, outcomes)
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable, Iterator
 from itertools import chain, groupby, starmap
 from operator import itemgetter
-from typing import Any
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -20,6 +20,18 @@ from skywatch.core.model.model import Model
 from skywatch.offline.looking_back import LookingBack
 
 NO_FRAMES = np.zeros(0, FRAME)
+
+
+class Logged(NamedTuple):
+    """The input of one of a cluster's ticks, which has been through intake."""
+
+    batch: Batch
+    held_from: float
+    on_probation: Array  # rows of the sites
+
+
+Input: TypeAlias = tuple[float, Array | Logged]
+"""A tick's time, and its frames or what a cluster made of them."""
 
 
 class Pipeline:
@@ -74,14 +86,19 @@ class Pipeline:
         return _by_tick(chunks)
 
     def _steps(self, ticks: Iterable[tuple[int, Array]]) -> Iterator[Outcome]:
-        return self._judge_all(starmap(self._reach, ticks))
+        return self.judge_all(starmap(self._reach, ticks))
 
     def _reach(self, tick: int, frames: Array) -> tuple[float, Array]:
         self._tick = tick
         return self._now, frames
 
-    def _judge_all(self, ticks: Iterable[tuple[float, Array]]) -> Iterator[Outcome]:
-        return (self.judge(self.intake.take(frames, now), now) for now, frames in ticks)
+    def judge_all(self, ticks: Iterable[Input]) -> Iterator[Outcome]:
+        for now, rows in ticks:
+            if isinstance(rows, Logged):
+                self._calibrator.set_probation(rows.on_probation)
+                yield self.judge(rows.batch, now, rows.held_from)
+            else:
+                yield self.judge(self.intake.take(rows, now), now)
 
     def judge(self, batch: Batch, now: float, held_from: float = math.inf) -> Outcome:
         """One tick of the engine and of learning."""

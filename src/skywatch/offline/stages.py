@@ -20,9 +20,10 @@ from skywatch.core.intake.records import Batch
 from skywatch.core.learning.regions.together import Calibrators, Learners
 from skywatch.core.model.model import Model
 from skywatch.offline.looking_back import Looks, Reviewed
+from skywatch.offline.pipeline import Input, Logged
 from skywatch.offline.workers import Parcel
 
-Frames: TypeAlias = Parcel[list[tuple[float, Array]]]
+Frames: TypeAlias = Parcel[list[Input]]
 Ticks: TypeAlias = Parcel[list[tuple[float, Batch]]]
 Outcomes: TypeAlias = Parcel[list[Outcome]]
 Parts: TypeAlias = Parcel[dict[str, Any]]
@@ -32,7 +33,8 @@ Lesson: TypeAlias = Parcel[tuple[Training, Array]]
 
 
 def take_in(intake: Intake, frames: Frames, ticks: Ticks) -> None:
-    ticks.put([(now, intake.take(rows, now)) for now, rows in frames.get()])
+    own = frames.get()
+    ticks.put([(t, it.batch if isinstance(it, Logged) else intake.take(it, t)) for t, it in own])
 
 
 class Dealer:
@@ -85,9 +87,14 @@ class Shard(Holder):
         super().__init__(model)
         self._engine = Reviewed.restore([all_.get()], lambda each: shard_of(each, count) == index)
 
-    def judge(self, ticks: Ticks, review: Review, outcomes: Outcomes, lesson: Lesson) -> Standing:
+    def judge(
+        self, ticks: Ticks, held: list[float], review: Review, outcomes: Outcomes, lesson: Lesson
+    ) -> Standing:
         engine, engine.review = self._engine, review
-        results = [engine.tick(batch, self.model, now, now) for now, batch in ticks.get()]
+        results = [
+            engine.tick(batch, self.model, now, now, held_from=held_from)
+            for (now, batch), held_from in zip(ticks.get(), held, strict=True)
+        ]
         lesson.put((samples.joined([training for _, training in results]), engine.listening.spans))
         outcomes.put([outcome for outcome, _ in results])
         owed = engine.owed_looks()
@@ -123,7 +130,9 @@ class Teacher(Holder):
         if isinstance(self._teacher, Calibrators):
             self._teacher.parts = parts
 
-    def study(self, lesson: Lesson, now: float, parts: Parts) -> None:
+    def study(self, lesson: Lesson, now: float, on_probation: Array | None, parts: Parts) -> None:
+        if on_probation is not None and isinstance(self._teacher, Calibrators):
+            self._teacher.set_probation(on_probation)
         self._teacher.observe(*lesson.get(), self.model)
         parts.put(self.publish(now) if now >= self._teacher.due else {})
 

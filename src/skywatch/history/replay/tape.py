@@ -8,6 +8,7 @@ from skywatch.cluster.logs import reception_log
 from skywatch.core.intake.records import Batch
 from skywatch.core.model.model import Model
 from skywatch.history.archive.past import History, Past
+from skywatch.history.archive.tables.frames import Aircraft
 from skywatch.history.models.parts import Models
 
 # Shards that are further apart than this, as one with a backlog is, only cost a second reading.
@@ -17,9 +18,9 @@ _T = TypeVar("_T")
 
 
 class Tape:
-    """Leaves out the receptions of all but these aircraft."""
+    """Leaves out the receptions of all but these aircraft, if any are given."""
 
-    def __init__(self, history: History, aircraft: frozenset[int]) -> None:
+    def __init__(self, history: History, aircraft: Aircraft) -> None:
         self._history, self._aircraft = history, aircraft
         self._cursors: dict[int, _Cursor] = {}
         self._models = Models(history)
@@ -47,7 +48,7 @@ class Tape:
 
 
 class _Cursor:
-    def __init__(self, log: Past, aircraft: frozenset[int]) -> None:
+    def __init__(self, log: Past, aircraft: Aircraft) -> None:
         self._log, self._aircraft = log, aircraft
         self._recent: dict[int, Batch] = {}
         self._next = 1
