@@ -57,6 +57,8 @@ async def test_one_server_serves_over_tls_and_grows_to_three_machines_under_load
         first = fleet.running["m1"]
         alone = first.wait_ready()
         assert alone["may_fail"] == 0 and "m1 holds most replicas" in " ".join(alone["alarms"])
+        refusal = first.run("machines", "safe", "m1", "--wait", check=False)
+        assert refusal.returncode == 1 and "m1 holds most replicas" in refusal.stderr
         run = Run(first, simulation)
 
         def disturb():

@@ -15,7 +15,7 @@ from skywatch.cli._cluster import LocationType, MachineType, config_option
 from skywatch.cli._paths import FOLDER
 from skywatch.cluster import edits
 from skywatch.cluster.access import access_of, commit, config_now, connect, current_registry
-from skywatch.cluster.config import Config, Layout, Machine, Tls, tls_in
+from skywatch.cluster.config import Config, Layout, Machine, Tls, load_config, tls_in
 from skywatch.cluster.health import ClusterStatus
 from skywatch.cluster.planning import changes, folders
 from skywatch.cluster.planning.certificates import Authority
@@ -24,6 +24,7 @@ from skywatch.cluster.supervision.control import read_status
 from skywatch.live.ingest import draining
 
 SOONEST_HEAL_S: Final = 10
+_NO_SPARE = "some job or log is not known to have a spare elsewhere"
 _LOOK_S: Final = 1.0
 
 _machine_argument = click.argument("machine", type=MachineType(), metavar=MachineType.name)
@@ -148,8 +149,10 @@ def safe(name: str, config: Config, wait: bool) -> None:
     """Succeed only if verdicts and alerts would go on without this machine, as in a restart."""
     config.layout.machine(name)
     while name not in (status := read_status(config)).safe_to_restart:
-        cause = status.problems[0] if status.problems else "this machine runs an earlier release"
-        if not wait:
+        hosts = {each.lodges_with for each in load_config(config.folder).layout.lodgers}
+        lasts = name in hosts and not status.problems  # until machines are added
+        cause = f"{name} holds most replicas" if lasts else [*status.problems, _NO_SPARE][0]
+        if lasts or not wait:
             raise SkywatchError(f"without {name}, verdicts or alerts could stop now: {cause}")
         _say(f"Waiting: {cause}")
         time.sleep(_LOOK_S)
