@@ -45,9 +45,8 @@ _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 @click.option(
     "--spool-mb",
     type=click.IntRange(1),
-    default=1000,
-    show_default=True,
-    help="The most to keep. While it is full, new frames are dropped and an error is logged.",
+    help="The most to keep. By default that is half of the disk's room, and at least 1000. "
+    "While it is full, new frames are dropped and an error is logged.",
 )
 @click.option(
     "--ca", type=_EXISTING_FILE, help="The cluster's ca.pem, unless it has a public certificate."
@@ -57,7 +56,7 @@ def command(
     targets: tuple[Address, ...],
     uuid_file: Path,
     spool: Path,
-    spool_mb: int,
+    spool_mb: int | None,
     ca: Path | None,
 ) -> None:
     """Forward a decoder's frames to a cluster, and keep each until it is recorded.
@@ -80,7 +79,8 @@ def command(
     logging.basicConfig(level=logging.INFO, format=line, force=True)  # over that of `skywatch`
     try:
         # The spool is saved first, since closing the runner waits for any lookup that hangs.
-        with asyncio.Runner() as runner, contextlib.closing(Spool(spool, spool_mb * 10**6)) as held:
+        most_bytes = spool_mb and spool_mb * 10**6
+        with asyncio.Runner() as runner, contextlib.closing(Spool(spool, most_bytes)) as held:
             runner.run(_run(Feeder(credentials, held, targets), decoder))
     except SpoolError as error:
         raise click.ClickException(str(error)) from None

@@ -12,6 +12,7 @@ import fcntl
 import logging
 import math
 import os
+import shutil
 from collections import deque
 from itertools import accumulate, islice
 from pathlib import Path
@@ -25,6 +26,7 @@ SEGMENT_BYTES: Final = 1_000_000
 MOST_UNSAVED_BYTES: Final = 16_000_000
 """Kept in memory while the disk refuses them."""
 
+_LEAST_DEFAULT_BYTES = 10**9
 _UNREAD_NUMBERS = 1 << 40  # left for the pieces of a file that could not be read at the start
 _LEAP = ".from-"  # and a number names an empty file: pieces have been numbered from there on
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
@@ -37,8 +39,9 @@ class SpoolError(Exception):
 
 
 class Spool:
-    def __init__(self, path: Path, most_bytes: int) -> None:
-        self._path, self._most_bytes = path, most_bytes
+    def __init__(self, path: Path, most_bytes: int | None = None) -> None:
+        """By default it may fill half of the room that the disk would have without it."""
+        self._path, self._most_bytes = path, most_bytes or _LEAST_DEFAULT_BYTES
         self._recent: deque[Held] = deque()  # all newer than those on the disk
         self._recent_bytes, self._is_refused = 0, False
         self._sealed: deque[Segment] = deque()
@@ -62,6 +65,10 @@ class Spool:
         self._last = max(self._recorded, self._highest())
         self.clock = Clock(self._newest())
         self.recorded(0)
+        if not most_bytes:
+            with contextlib.suppress(OSError):
+                room = shutil.disk_usage(path.parent).free + self.bytes
+                self._most_bytes = max(self._most_bytes, room // 2)
 
     @property
     def _segments(self) -> list[Segment]:

@@ -25,6 +25,7 @@ from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.gateway import GATEWAY, Gateway
 from skywatch.testbed.storage.servers import free_ports
 from tests.live.delivery.outcomes import WEST, change, late, point, verdict
+from tests.live.delivery.test_paging import attack
 from tests.live.gateway.rig import WAIT_S, Rig, until
 
 
@@ -164,6 +165,23 @@ async def test_watch_prints_each_alert_once_across_restarts(rig, tmp_path):
         assert await watch.wait() == 0
     assert [json.loads(line)["seq"] for line in printed] == [1, 2, 3, 4]
     assert all(" confirmed" in describe(json.loads(line)) for line in printed)
+
+
+async def test_watch_prints_area_events_as_json_unasked(rig, tmp_path):
+    settings = {"SKYWATCH_API": url(await rig.gateway()), "SKYWATCH_TOKEN": "west"}
+    watch = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-m", "skywatch", "watch", "--json", "--cursor", tmp_path / "cursor"),
+        stdout=asyncio.subprocess.PIPE,
+        env=os.environ | settings,
+    )
+    try:
+        await attack(rig, "opened", int(time.time()))
+        while "kind" not in (line := json.loads(*await take(watch.stdout, 1))):
+            assert "incident" in line
+        assert line["kind"] == "spoofing" and "incident" not in line
+    finally:
+        watch.terminate()
+        await watch.wait()
 
 
 @pytest.mark.parametrize(("options", "seqs"), [([], [1, 2]), (["--late"], [1, None, 2])])

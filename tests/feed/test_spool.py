@@ -272,3 +272,12 @@ def test_a_spool_of_an_earlier_release_leaves_room_however_large_its_file_once_g
     unpack_sample(tmp_path)
     with opened(tmp_path, 10_000) as spool:
         assert spool.add(b"new") and drain(spool) == [*PIECES, b"new"]
+
+
+@pytest.mark.parametrize(("free", "kept"), [(0, 10), (100, 50)])
+def test_by_default_it_may_fill_half_of_the_room_on_its_disk(tmp_path, monkeypatch, free, kept):
+    """In thousands of bytes."""
+    monkeypatch.setattr(spooling, "_LEAST_DEFAULT_BYTES", 10_000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: mock.Mock(free=1000 * free))
+    with opened(tmp_path, None) as spool:
+        assert sum(spool.add(bytes(1000)) for _ in range(200)) == kept

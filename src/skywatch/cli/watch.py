@@ -22,18 +22,14 @@ _PARTIAL = "An ingest node is out of reach or behind. Messages that only it hear
     help="Keep the last alert printed in this file, and carry on from it next time. "
     "Area events are kept likewise, in FILE.events, and gaps in FILE.gaps.",
 )
-@click.option("--json", "as_json", is_flag=True, help="Print each alert as one line of JSON.")
 @click.option(
-    "--area-events",
+    "--json",
+    "as_json",
     is_flag=True,
-    help="With --json: area events too are JSON lines, which have a `kind`. "
-    "Otherwise they are then told in words, on standard error.",
+    help="Print JSON lines. An alert has an `incident`, an area event a `kind`, and a gap a `gap`.",
 )
-@click.option(
-    "--coverage",
-    is_flag=True,
-    help="With --json: likewise for gaps in coverage, whose lines have a `gap`.",
-)
+@click.option("--area-events/--no-area-events", default=True, help="Jamming shows only as these.")
+@click.option("--coverage/--no-coverage", default=True, help="Gaps in coverage.")
 @click.option("--verdicts", is_flag=True, help="Print verdicts instead, as JSON lines.")
 @click.option("--late", is_flag=True, help="With --verdicts: late ones too, whose `seq` is null.")
 @with_client
@@ -55,16 +51,11 @@ async def command(
         raise click.UsageError("--cursor counts alerts, so it cannot go with --verdicts")
     if late and not verdicts:
         raise click.UsageError("--late goes with --verdicts")
-    if (area_events or coverage) and (verdicts or not as_json):
-        raise click.UsageError(
-            "--area-events and --coverage go with --json, and not with --verdicts"
-        )
     if verdicts:
         await _verdicts(client, late)
     else:
-        notices = _area_events(client, cursor, area_events, aside=as_json and not area_events)
-        gaps = _gaps(client, cursor, coverage, aside=as_json and not coverage)
-        await asyncio.gather(_alerts(client, cursor, as_json), notices, gaps)
+        kinds = [_alerts, *[_area_events] * area_events, *[_gaps] * coverage]
+        await asyncio.gather(*(print_all(client, cursor, as_json) for print_all in kinds))
 
 
 async def _verdicts(client: Client, late: bool) -> None:
@@ -82,16 +73,16 @@ async def _alerts(client: Client, cursor: Path | None, as_json: bool) -> None:
         click.echo(msgspec.json.encode(alert) if as_json else describe(alert))
 
 
-async def _area_events(client: Client, cursor: Path | None, as_json: bool, aside: bool) -> None:
+async def _area_events(client: Client, cursor: Path | None, as_json: bool) -> None:
     async for event in client.area_events(cursor and cursor.with_name(f"{cursor.name}.events")):
         words = _notice(event, event["kind"], event["area_event"], area_event_in_words(event))
-        click.echo(msgspec.json.encode(event) if as_json else words, err=aside)
+        click.echo(msgspec.json.encode(event) if as_json else words)
 
 
-async def _gaps(client: Client, cursor: Path | None, as_json: bool, aside: bool) -> None:
+async def _gaps(client: Client, cursor: Path | None, as_json: bool) -> None:
     async for gap in client.gaps(cursor and cursor.with_name(f"{cursor.name}.gaps")):
         words = _notice(gap, "blind", gap["gap"], gap_in_words(gap))
-        click.echo(msgspec.json.encode(gap) if as_json else words, err=aside)
+        click.echo(msgspec.json.encode(gap) if as_json else words)
 
 
 def _notice(notice: dict[str, Any], kind: str, name: str, words: str) -> str:
