@@ -10,7 +10,7 @@ The dispatcher did ten jobs in one set of task groups, from one position in the 
 - **The watcher** (`watching.py`) follows spells and events, fits sources, forecasts, and counts flights for the map. It is a child process (`watcher.py`) with a copy of the state, and no link but a pipe. The dispatcher reads the shards a second time for it (`watcher_link.py`), from its own position.
 - Its findings are saved in the alert log, each step with that position (`Step.watched`). The position stays 12 s behind, which is as long as any evidence can go unsaved. A new watcher reads on from there, and looks at events only once it has passed its predecessor.
 - An error in reading spells ends the watcher, and the next reads the same ticks. An error in a look, a fit or the counts is tried again in the next turn. A turn of 20 s counts as a hang, and each successor has twice as long.
-- Gaps, the addressing of warnings, the map's ledgers and webhooks stay in the dispatcher's process, as tasks that are started again after an error (`side_jobs.py`).
+- Gaps, the addressing of warnings and the map's ledgers stay in the dispatcher's process, as tasks that are started again after an error (`side_jobs.py`). Webhooks and pages have [a process of their own](the-poster.md).
 - The heartbeat says how far each job has got, and a gateway says `delayed` in the answers that depend on it. `status` gets an alarm, and still passes: a watcher that fails for good must not block the upgrade that mends it.
 - `score` runs the same two classes in turn (`offline/dispatching.py`).
 
@@ -61,7 +61,6 @@ A first try at pulsing struck a circle of 1,700 km, which is wider than any even
 
 ## What is left
 
-- Webhooks and pages share the alerts' event loop. An error or a wait in them delays no alert, but a long computation would. They should not move to the watcher, whose hang would then stop pages. They need a process of their own.
 - Gaps are worked out on a thread. One that hangs is told as `delayed`, but is not ended.
 - Runs from a backlog that still wait for a second witness (`belated.py`) are not saved, so a new watcher has only those of the last 12 s.
 - `status` lists a watcher only while its dispatcher answers. Its pid changes with each tenure, and it is started again even under `--no-restart`.

@@ -4,6 +4,6 @@
 
 **Cause.** An aircraft's callsign was forgotten 60 s after its last verdict by the clock, which leaps over a stall. But `lost` comes by the watermark.
 
-**Cure.** It is forgotten by the watermark of the tick before, since one tick may leap over an outage and bring the `lost`.
+**Cure.** At first it was forgotten by the watermark of the tick before. Now [a `lost` carries its callsign](../whom-a-row-is-for.md), and nothing is remembered.
 
-**Test.** `test_a_fleet_of_callsigns_is_sent_lost_however_late` in tests/live/delivery/test_routing_edges.py.
+**Test.** `test_a_revision_and_a_lost_keep_the_callsign_that_their_verdict_had` in tests/core/engine/test_callsigns.py, and tests/live/delivery/test_fleets.py for its routing.

@@ -115,11 +115,11 @@ class History:
 
         return Topic(kind.__name__, (), lambda _: len(told), after, None, going_on)
 
-    def add_event(self, name, opens, ends):
+    def add_event(self, name, opens, ends, **fields):
         self.spans[name] = opens, ends
         place = {"struck_lat": 50.0, "struck_lon": 5.0, "struck_radius_km": 90.0}
         times = {"spoofed_from": self.at(opens - 5), "spoofed_until": self.at(opens)}
-        event = partial(AreaEvent, area_event=name, incident_count=5, **place, **times)
+        event = partial(AreaEvent, area_event=name, incident_count=5, **place, **times, **fields)
         self._coming += (
             event(state="opened", issued=self.at(opens)),
             event(state="ended", issued=self.at(ends)),

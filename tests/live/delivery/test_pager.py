@@ -130,6 +130,28 @@ async def test_a_victim_that_flies_in_waits_for_the_notice_of_its_event():
     assert posted == ["area_event"]
 
 
+@pytest.mark.parametrize("form", ["slack", "alertmanager"])
+@pytest.mark.parametrize("fails_over", [False, True])
+async def test_a_jam_that_begins_to_spoof_pages_once_more(form, fails_over):
+    history, paged = History("west", 1_800_000_000), set()
+    history.add_event("area-0", 10, 500, kind="jamming", spoofed_count=0)
+    for opens in 60, 60, 60, 100, 300:
+        history.add_spoof(Random(0), opens, "area-0", joins=0, closes=opens + 150)
+    hook = Webhook("", "", area_events=True, format=form)
+
+    async def post(pages):
+        paged.update((page.kind, page.id) for page in pages)
+
+    ledger = await World(0).store("a").ledger("pages")
+    start = pagers(history, hook, ledger, lambda: history.at(seconds), post)
+    sender = await start()
+    for seconds in range(0, 520, 5):
+        history.run_to(seconds)
+        sender = await start() if fails_over and not seconds % 40 else sender
+        await sender.turn()
+    assert sorted(kind for kind, _ in paged) == ["area_event", "incident"]
+
+
 @pytest.mark.skipif(not ALERTMANAGER, reason="prometheus-alertmanager is not installed")
 async def test_a_real_alertmanager_ends_up_with_those_pages_and_notifies_only_of_news(
     tmp_path, monkeypatch
@@ -156,6 +178,7 @@ async def test_a_real_alertmanager_ends_up_with_those_pages_and_notifies_only_of
             return time.time() + skew_s
 
         async def post(pages):
+            await asyncio.sleep(random.uniform(0, 1) * (random.random() < 0.1))  # an outage
             body = msgspec.json.encode(formats.for_alertmanager(pages, name, "http://a", now()))
             headers = {"content-type": "application/json"}
             await http.post(api, data=body, headers=headers, raise_for_status=True)

@@ -5,6 +5,7 @@ processor holds up no alert. It posts only while its dispatcher, on duty, keeps 
 """
 
 import asyncio
+import math
 import os
 import sys
 import time
@@ -41,8 +42,7 @@ async def _request(requests: asyncio.StreamReader) -> bytes:
 
 
 async def _serve(requests: asyncio.StreamReader, answers: int, node: Node) -> None:
-    await _request(requests)
-    failing, asked_at = Failing(), time.monotonic()
+    failing, asked_at = Failing(), -math.inf
 
     def tell(newest: Failing) -> None:
         nonlocal failing
@@ -51,10 +51,9 @@ async def _serve(requests: asyncio.StreamReader, answers: int, node: Node) -> No
     async with asyncio.TaskGroup() as group:
         group.create_task(post_all(node, tell, lambda: time.monotonic() < asked_at + _UNASKED_S))
         while True:
-            answer = msgspec.json.encode(failing)
-            os.write(answers, LENGTH.pack(len(answer)) + answer)
             await _request(requests)
-            asked_at = time.monotonic()
+            answer, asked_at = msgspec.json.encode(failing), time.monotonic()
+            os.write(answers, LENGTH.pack(len(answer)) + answer)
 
 
 async def _main() -> None:

@@ -15,7 +15,7 @@ HUNG_S = 60.0
 
 
 class Posters(Processes):
-    """A standby keeps one that has connected and read the registry, so that no page waits."""
+    """A standby keeps one that follows the registry and the alerts, so that no page waits."""
 
     def __init__(self, node: Node) -> None:
         greeting = Greeting(str(node.config.folder), node.config.encode(), node.name)

@@ -24,6 +24,7 @@ class Line(msgspec.Struct, frozen=True):
     area_event: str | None = None  # that its incident was in when it was paged
     accepted: Literal["page", "end"] | None = None  # the last that the address is known to have
     accepted_at: float = 0.0
+    is_only_jamming: bool = False  # of an event, until someone has been paged for a spoof in it
 
 
 _Change: TypeAlias = tuple[str, str, Line | None]  # an address, a page's id, and None to drop it

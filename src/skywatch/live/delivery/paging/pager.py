@@ -21,6 +21,7 @@ from skywatch.live.delivery.paging.topics import (
     Topic,
     Topics,
     id_of,
+    is_only_jamming,
     is_over,
     matters,
     subject_of,
@@ -108,15 +109,19 @@ class Pager:
             elif line.accepted == "end" and now >= line.accepted_at + REPEAT_ENDS_S:
                 changes[name] = None
         for name, subject in [*self._subjects.items()]:
-            known = self._book.get(name)
+            event = subject.area_event if isinstance(subject, Alert) else None
+            known, jam = (changes.get(each) or self._book.get(each) for each in (name, event or ""))
+            jam = jam if jam and jam.is_only_jamming else None
             if known and not known.page.until:
                 if is_over(subject) or self._is_folded(known, subject) or is_reminding:
                     changes[name] = await self._brought_up_to_date(known, subject)
             elif isinstance(subject, Alert) and now < self._read_at[name] + LONE_AFTER_S:
                 continue
-            elif not (known and is_over(subject)) and self._needs_page(subject):
-                event = subject.area_event if isinstance(subject, Alert) else None
-                changes[name] = Line(await self._worded(subject, known), event)
+            elif not (known and is_over(subject)) and self._needs_page(subject, jam):
+                page, is_jam = await self._worded(subject, known), is_only_jamming(subject)
+                changes[name] = Line(page, event, is_only_jamming=is_jam)
+                if jam:
+                    changes[jam.page.id] = replace(jam, is_only_jamming=False)
             if is_over(subject):
                 del self._subjects[name], self._read_at[name]
         return {name: line for name, line in changes.items() if line != self._book.get(name)}
@@ -134,10 +139,11 @@ class Pager:
         page = await asyncio.to_thread(self.word, subject)
         return page._replace(since=earlier.page.since) if earlier else page
 
-    def _needs_page(self, subject: Subject) -> bool:
+    def _needs_page(self, subject: Subject, jam: Line | None) -> bool:
+        """The page of a `jam` told of no spoof, so the first in it is news."""
         if not isinstance(subject, Alert):
             return True
-        return matters(subject, self.hook.filters) and not self._is_covered(subject)
+        return matters(subject, self.hook.filters) and bool(jam or not self._is_covered(subject))
 
     def _is_covered(self, alert: Alert) -> bool:
         """An event's page stands for its victims until it ends, but not for another attack's."""

@@ -72,6 +72,10 @@ def is_over(subject: Subject) -> bool:
     return subject.state in ("closed", "ended")
 
 
+def is_only_jamming(subject: Subject) -> bool:
+    return isinstance(subject, AreaEvent) and subject.spoofed_count == 0
+
+
 def matters(alert: Alert, filters: Filters) -> bool:
     """An offset that is unknown may be large."""
     offset_km = alert.largest_offset_km
