@@ -36,6 +36,16 @@ def addresses(layout):
     return [layout.address(node, port) for node in layout.nodes for port in node.ports]
 
 
+@pytest.mark.parametrize("shards", [6, 9, 12, 15, 18])
+def test_the_nodes_that_work_are_spread_evenly(shards):
+    hosts = [replace(each, datacenter="abc"[n % 3]) for n, each in enumerate(machines(24))]
+    layout = plan(hosts, 60_000, shards)
+    busy = (Role.SCORER, Role.CALIBRATOR, Role.DISPATCHER, Role.LEARNER)
+    nodes = [node for node in layout.nodes if node.role in busy]
+    working = Counter(n.machine for n in nodes if n.role is not Role.SCORER or n.name[-1] != "c")
+    assert len(working) == 18 and max(working.values()) - min(working.values()) <= 1
+
+
 SIZES = [(loopback(), 1), (loopback(), 4000), (loopback(), 50_000), (machines(12), 50_000)]
 
 

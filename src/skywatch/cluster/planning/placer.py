@@ -54,13 +54,13 @@ class Placer:
     def add_scorers(self, shards: int) -> None:
         """Writers go round the machines in order, as the replicas of their logs do.
 
-        Standbys get machines of their own if there are enough, and else the next. A second round
-        goes one further, so that a dead machine's shards are taken over by different ones.
+        Standbys go on from the last writer if machines are left, and else take the next. A second
+        round goes one further, so that a dead machine's shards are taken over by different ones.
         """
         names = self.hosts
         for shard in range(shards):
             rounds, first = divmod(shard, len(names))
-            step = shards if 2 * shards <= len(names) else 1 + rounds % max(len(names) - 1, 1)
+            step = shards if shards < len(names) - 1 else 1 + rounds % max(len(names) - 1, 1)
             onward = (names[(first + step + more) % len(names)] for more in range(len(names)))
             writer = names[first]
             standby = min(onward, key=lambda name: self._place(name) == self._place(writer))

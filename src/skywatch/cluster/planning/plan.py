@@ -107,11 +107,11 @@ def fill_groups(placer: Placer, shards: int, replicas: int, receivers: int = 0) 
     A large network has more calibrators and learners, which share its regions.
     """
     size, regions = majority(replicas), math.ceil(receivers / RECEIVERS_PER_REGION)
-    for shard in range(shards):
-        placer.fill_group(Role.SCORER, shard, size)
     placer.fill_group(Role.CALIBRATOR, 0, max(size, regions + 1 if regions > 1 else 1))
     placer.fill_group(Role.DISPATCHER, 0, size)
     placer.fill_group(Role.LEARNER, 0, max(size, math.ceil(regions / 2)))
+    for shard in range(shards):  # last, since a reserve does no work to make room for
+        placer.fill_group(Role.SCORER, shard, size)
 
 
 def check_machines(machines: Sequence[Machine]) -> None:
