@@ -35,7 +35,6 @@ from tests.storage.log.fake import MACHINES, FakeBus, now, simulate
 
 RECEIVERS, PER_S, TICK_S, START = 12, 120, 0.2, 1200.0
 NOBODY = np.zeros(0, np.int64)
-TOO_LONG = pytest.mark.xfail(reason="long-entries-keep-twins", strict=True, raises=AssertionError)
 
 
 class Disk(holding.Holding):
@@ -164,19 +163,29 @@ class Crowd:
 @pytest.mark.parametrize(
     ("every_s", "spread"), [(0.2, False), (0.2, True), (0.4, False), (0.4, True)]
 )
-def test_with_no_fault_nearly_all_are_recorded_once_and_none_later(every_s, spread, request):
+def test_with_no_fault_nearly_all_are_recorded_once_and_none_later(every_s, spread):
     async def scenario(world):
         crowd = Crowd(world, 20, every_s)
         await asyncio.sleep(25)
         assert crowd.copies().min() == 1
         assert np.max(crowd.recorded_at - crowd.heard["server_time"]) < every_s + 0.1 + 0.4 * spread
-        copies = crowd.needless_copies()[3 * PER_S :].mean()
-        assert copies < 1.1
-        if every_s > TICK_S:  # only this last check may fail, so that it hides no loss
-            request.applymarker(TOO_LONG)
-        assert copies < 1.02
+        assert crowd.needless_copies()[3 * PER_S :].mean() < 1.02
 
     simulate(scenario, 0, spread)
+
+
+@pytest.mark.parametrize("every_s", [0.2, 0.4])
+def test_the_node_with_the_faster_path_takes_the_lead_each_time_that_changes(every_s):
+    async def scenario(world):
+        crowd = Crowd(world, 90, every_s)
+        for crowd.delays_s in ([0.0, 0.05, 0.3], [0.3, 0.05, 0.0], [0.05, 0.3, 0.0]):
+            await asyncio.sleep(30)
+        await asyncio.sleep(5)
+        is_settled = (crowd.heard["server_time"] - START) % 30 > 15
+        assert crowd.copies().min() == 1 and crowd.copies()[is_settled].mean() < 1.01
+        assert np.max(crowd.first_logged - crowd.first_read) < TICK_S / 2
+
+    simulate(scenario, 0, spread=True)
 
 
 @pytest.mark.parametrize("every_s", [0.2, 0.4, 0.6])
@@ -184,6 +193,7 @@ def test_with_no_fault_nearly_all_are_recorded_once_and_none_later(every_s, spre
 def test_when_a_node_fails_the_other_records_within_the_delay_allowed_to_feeds(every_s, seed):
     async def scenario(world):
         crowd = Crowd(world, 10, every_s)
+        crowd.delays_s = np.roll(crowd.delays_s, seed).tolist()  # so that the others wait for it
         await asyncio.sleep(world.random.uniform(6, 7))
         crowd.nodes[seed].kill()
         await asyncio.sleep(9)

@@ -20,7 +20,7 @@ from skywatch.base.packing import pack, unpack
 from skywatch.base.records import join
 from skywatch.live.ingest.peers.reports import Report
 from skywatch.live.ingest.recording.ledger import Ledger, unpack_receipts
-from skywatch.live.ingest.recording.receipts import FIRST, RECEIPT, SECOND, UNWELL, receipts_for
+from skywatch.live.ingest.recording.receipts import RECEIPT, receipts_for
 from skywatch.live.ingest.recording.sifting import MARGIN_S
 from skywatch.live.ingest.recording.spares import Spares
 from skywatch.storage.log import Bus, Message
@@ -117,8 +117,7 @@ class Courier:
             return
         receipts = receipts_for(recorded, shared, self._spares.missed)
         nodes = self._others[receipts["receiver"]]
-        leads = _leads(self._ingest, nodes, receipts)
-        receipts["rank"] = np.where(leads, FIRST, SECOND) if self._spares.is_well else UNWELL
+        receipts["rank"] = self._spares.ranks(receipts, _leads(self._ingest, nodes, receipts))
         self._ledger.add(receipts)
         for node in np.flatnonzero(np.bincount(nodes)).tolist():
             answers = self._unanswered_from.setdefault(node, self._now()) > self._now() - _ANSWER_S

@@ -17,8 +17,9 @@ from skywatch.core.intake import keyed
 from skywatch.core.intake.frames import hash_of
 from skywatch.core.intake.records import CLOCKED, EXCESS, TURN
 
-UNWELL, SECOND, FIRST = range(1, 4)
-"""The rank of a receipt's maker for its receiver. A node waits only for a higher one."""
+UNWELL, SECOND, FIRST, FASTER, JUST_FASTER = range(1, 6)
+"""The rank of a receipt's maker for its receiver. A node waits only for a higher one. The last two
+are claimed by a node that has found its path to be the faster, so that a new claim beats an old."""
 
 RECEIPT = np.dtype(
     [
@@ -56,7 +57,12 @@ class Matches(NamedTuple):
 
     ranks: Array  # of the receipt that covers it, or 0
     begun: Array  # the same, of one whose run starts with it and has yet to end
-    sooner: Array  # it was read before the recorded copy, and so has the reception's first time
+    ahead: Array  # 1 if it was read before the recorded copy, -1 if after, and otherwise 0
+
+    @property
+    def sooner(self) -> Array:
+        """Such a copy has the reception's first time."""
+        return self.ahead > 0
 
 
 def receipts_for(receptions: Array, wanted: Array, twinned: Array) -> Array:
@@ -108,7 +114,7 @@ class Receipts:
         )
         if most >= len(self._latest):
             self._latest = np.full(2 * most + 1, _NO_ROW, np.int32)
-        whole = Matches(*(np.zeros(len(links), kind) for kind in (np.uint8, np.uint8, bool)))
+        whole = Matches(*(np.zeros(len(links), kind) for kind in (np.uint8, np.uint8, np.int8)))
         _chain(links, self._latest)
         firsts = np.empty(len(links), np.uint32)
         _match(links, firsts[: _list_marked(links, self._marks, firsts)], self._table, *whole)
@@ -185,11 +191,11 @@ def _list_marked(links: Array, marks: Array, rows: Array) -> int:
 
 @kernel
 def _match(
-    links: Array, firsts: Array, table: Array, ranks: Array, begun: Array, sooner: Array
+    links: Array, firsts: Array, table: Array, ranks: Array, begun: Array, ahead: Array
 ) -> None:
     for place, first in enumerate(firsts):
-        link, ahead = links[first], links[firsts[min(place + _AHEAD, len(firsts) - 1)]]
-        prefetch(table[keyed.home_of(table, ahead.key)], 0, 1)
+        link, coming = links[first], links[firsts[min(place + _AHEAD, len(firsts) - 1)]]
+        prefetch(table[keyed.home_of(table, coming.key)], 0, 1)
         if ranks[first]:
             continue
         receipt = table[keyed.find(table, link.key)]
@@ -199,7 +205,8 @@ def _match(
         if total == receipt.sum:
             row = np.int64(first).item()
             for _ in range(receipt.count):
-                ranks[row], sooner[row] = receipt.rank, links[row].time < receipt.time - _SOONER_S
+                ranks[row], ahead_s = receipt.rank, receipt.time - links[row].time
+                ahead[row] = (ahead_s > _SOONER_S) - (ahead_s < -_SOONER_S)
                 row = links[row].next
             receipt.count = 0
         elif total == _UNFINISHED:

@@ -101,7 +101,7 @@ def _keep(copies: Array, matches: Matches, left: Array, latest: Array) -> None:
         if is_recorded:
             last = latest[copy.receiver]
             last.receiver, last.server_time = copy.receiver, max(last.server_time, copy.server_time)
-        if matches.sooner[row] or not is_recorded:
+        if matches.ahead[row] > 0 or not is_recorded:
             left[count] = copies[row]
             left[count].flags = copy.flags | EXCESS if is_recorded else copy.flags
             count += 1

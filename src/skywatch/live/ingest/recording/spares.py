@@ -18,6 +18,9 @@ from skywatch.base.jit import Array, kernel
 from skywatch.base.records import join
 from skywatch.core.intake.records import RECEPTION, Batch, empty_batch
 from skywatch.live.ingest.recording.receipts import (
+    FASTER,
+    FIRST,
+    JUST_FASTER,
     RECEIPT,
     SECOND,
     UNWELL,
@@ -37,8 +40,12 @@ WATCHED_TICKS: Final = 50
 """With no receipt for this long, a receiver's copies are not looked at."""
 SPELL_S: Final = 10.0
 """A receipt waits for its copies for one or two of these. `sifting.py` asks for older ones."""
+EDGE_TO_LEAD: Final = 3.0
+"""A spare's first-read copies are recorded by both nodes. So it takes the lead once so many of its
+recent reads had some, less twice as many as had later ones."""
 
 _HALF_TICK_S = 0.1
+_EDGE_KEPT = 0.75  # from one spell to the next
 
 DROPPED = Counter("skywatch_second_copies_dropped", "Receptions that another node had recorded")
 
@@ -51,10 +58,13 @@ _RECEIVER = np.dtype(
         ("dropped", "f8"),
         ("promised", "i8"),  # the last tick at which it had only the start of a receipt's run
         ("follows", "?"),  # so that one of two nodes waits, even if neither is well
+        ("claim", "u1"),  # its rank here, if that is for having the faster path
+        ("edge", "f4"),  # see `EDGE_TO_LEAD`
+        ("weighed", "f8"),  # the last read that counted in that
     ],
     align=True,
 )
-_UNKNOWN = np.array([(0, np.nan, -np.inf, -np.inf, 0, False)], _RECEIVER)
+_UNKNOWN = np.array([(0, np.nan, -np.inf, -np.inf, 0, False, 0, 0.0, 0.0)], _RECEIVER)
 
 
 class Tick(NamedTuple):
@@ -94,6 +104,12 @@ class Spares:
         """The receivers whose latest copies were left to another node."""
         return np.flatnonzero(self._receivers["dropped"] > self.through - WAIT_S - LONG_WAIT_S)
 
+    def ranks(self, receipts: Array, leads: Array) -> Array:
+        """For this node's own. `leads` is whether it is first for each, all else equal."""
+        self._make_room(receipts)
+        claims = self._receivers["claim"][receipts["receiver"]]
+        return np.where(self.is_well, np.maximum(claims, np.where(leads, FIRST, SECOND)), UNWELL)
+
     def hear(self, receipts: Array, follows: Array | bool = False) -> None:
         """`follows` is whether their maker is first for each one's receiver, all else equal."""
         self._receipts.add(receipts)
@@ -112,7 +128,7 @@ class Spares:
         """
         through = tick.through
         if through // SPELL_S != self.through // SPELL_S:
-            self._receipts.age()
+            self._begin_spell()
         if through <= self.through:  # its clock has stepped back, so no wait would end
             hurried, self._passed, self._deferred = None, [], []
         self.through, self._ticks = through, self._ticks + 1
@@ -143,6 +159,11 @@ class Spares:
         self._make_room(uptimes)
         return np.asarray(self._receivers["dropped"][uptimes["receiver"]])
 
+    def _begin_spell(self) -> None:
+        self._receipts.age()
+        self._receivers["edge"] *= _EDGE_KEPT
+        self._receivers["claim"] = np.minimum(self._receivers["claim"], FASTER)
+
     def _match(self, new: Lot) -> None:
         """A copy that was read before the recorded one stays, since it has the first time.
 
@@ -152,6 +173,8 @@ class Spares:
         rank = SECOND if self.is_well else UNWELL
         found = self._receipts.match([lot.copies for lot in lots])
         for place, (lot, matches) in enumerate(zip(lots, found, strict=True)):
+            if self.is_well:
+                _weigh_paths(lot.copies, matches, self._receivers)
             if self.through < lot.due + _HALF_TICK_S:
                 _note_matches(lot.copies, matches, rank, self._ticks, self._receivers)
             if (dropped := (matches.ranks >= rank) & ~matches.sooner).any():
@@ -210,6 +233,7 @@ def warm() -> None:
     copies, receipts, spares = np.zeros(2, RECEPTION), np.zeros(1, RECEIPT), Spares()
     copies["receiver"] = 0, 1
     spares.hear(receipts)
+    spares.is_well = True
     spares.sift(empty_batch()._replace(receptions=copies), Tick(1.0, 0.2, 0.8), None)
 
 
@@ -253,12 +277,29 @@ def _part(copies: Array, chosen: Array, ours: Array, rest: Array) -> None:
 
 
 @kernel
+def _weigh_paths(copies: Array, matches: Matches, receivers: Array) -> None:
+    for row, theirs in enumerate(matches.ranks):
+        if theirs < SECOND:
+            continue
+        receiver, read = receivers[copies[row].receiver], copies[row].server_time
+        if theirs >= receiver.claim:  # if both have the same, both give it up
+            receiver.claim = 0
+        if matches.ahead[row] and read != receiver.weighed:
+            edge = receiver.edge + (1 if matches.ahead[row] > 0 else -2)
+            receiver.edge, receiver.weighed = max(edge, -EDGE_TO_LEAD), read
+            if edge >= EDGE_TO_LEAD and theirs < JUST_FASTER:
+                receiver.claim, receiver.edge = JUST_FASTER, 0.0
+
+
+@kernel
 def _note_matches(copies: Array, matches: Matches, rank: int, tick: int, receivers: Array) -> None:
     for row, copy in enumerate(copies):
         receiver, theirs = receivers[copy.receiver], matches.ranks[row]
         if matches.begun[row] >= rank:
             receiver.promised = tick
-        elif theirs > rank or (theirs == rank == UNWELL and receiver.follows):
+        elif theirs > max(rank, receiver.claim * (rank > UNWELL)) or (
+            theirs == rank == UNWELL and receiver.follows
+        ):
             receiver.proved = copy.server_time
         elif theirs:
             receiver.proved = math.nan
