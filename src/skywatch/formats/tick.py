@@ -16,7 +16,7 @@ from skywatch.base import edition
 from skywatch.base.compression import compress, decompress
 from skywatch.base.packing import pack, unpack
 from skywatch.base.squares import EVERYWHERE
-from skywatch.core.engine.backlogs import Review, Taken
+from skywatch.core.engine.backlogs import Missed, Review, Taken
 from skywatch.core.engine.outcome import Found, Outcome, with_verdicts
 from skywatch.core.engine.restamping import Restamp
 from skywatch.formats.narrow_ids import NarrowIds
@@ -61,7 +61,7 @@ class Finding(msgspec.Struct, frozen=True):
     alert: Found  # as the look's engine gave it, but in the name of an issued verdict
     calibration: int  # the model that the look began with
     entries: dict[int, tuple[int, int]]  # by ingest node: the first and the last that it read
-    case: bytes  # see `second_look.case`
+    case: bytes  # see `second_look.case`. Only a report's first has it, and it serves them all.
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -95,8 +95,10 @@ class Progress(msgspec.Struct, frozen=True):
     report: Report | None = None
     held_from: float = math.inf  # a log may hold input from then on, that no tick has taken
     lent_until: float = 0.0  # till then a stand-in may write a log, whose owner holds older input
-    lacks: list[Lack] = []  # from edition 4, as is the next
+    lacks: list[Lack] = []  # from edition 4, as are the rest
     restamps: list[Restamp] = []  # of its input, before the engine takes that
+    unlooked: bytes = b""  # runs of the squares where a second look is overdue
+    missed: Missed | None = None  # by second looks, in the last day
 
     @property
     def review(self) -> Review:

@@ -18,7 +18,6 @@ from skywatch.core.intake.records import Batch
 from skywatch.core.model.model import Model
 from skywatch.core.second_look.look import take
 from skywatch.core.second_look.planning import LEAD_S, plan
-from skywatch.history.archive.tables.frames import among
 from skywatch.history.archive.tables.verdicts import ticks_table
 
 KEPT_RECEPTIONS: Final = 20_000_000
@@ -37,9 +36,9 @@ class _Past(NamedTuple):
 class _Recent(NamedTuple):
     ticks: list[_Past]
 
-    async def batches(self, aircraft: frozenset[int] | None) -> AsyncIterator[Batch]:
+    async def batches(self, *_wanted: frozenset[int] | None) -> AsyncIterator[Batch]:
         for each in self.ticks:
-            yield each.batch if aircraft is None else each.batch.only(among(aircraft))
+            yield each.batch
 
     async def verdicts(self, aircraft: frozenset[int]) -> pa.Table:
         return ticks_table([*enumerate(each.outcome for each in self.ticks)], aircraft)
@@ -67,7 +66,7 @@ class Looks:
         alerts = []
         for look in plan(owed):
             recent = _Recent([each for each in self._past if each.now >= look.since])
-            alerts += [alert async for alert, _ in take(look, recent, model)]
+            alerts += [each async for result in take(look, recent, model) for each in result.found]
         return alerts
 
 

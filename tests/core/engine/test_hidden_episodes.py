@@ -17,7 +17,7 @@ from skywatch.core.engine.carryover import CARRYOVER, carryover_after
 from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.outcome import began_of
 from skywatch.core.intake.records import BACKLOG, empty_batch
-from skywatch.core.second_look import case
+from skywatch.core.second_look import look
 from skywatch.core.second_look.case import Episode
 from skywatch.core.second_look.telling import cause_of, is_news
 from skywatch.offline.looking_back import LookingBack
@@ -152,12 +152,12 @@ def test_a_look_names_a_false_message_though_an_honest_one_arrived_during_the_sp
     assert cause_of(episode, issued) == ("its own", T0 + 140)
 
 
-@pytest.mark.xfail(reason="second-look-trickles", strict=True, raises=AssertionError)
 def test_a_look_proves_many_suspects_in_one_engine(monkeypatch):
     stage, engines = Stage(), []
     for head in range(HEAD, HEAD + 10):
         stage.fly(0, 40, head=head).fly(60, 80, head=head)
         hold(stage, 40, 60, 70, ASIDE, by=EVERYONE, head=head)
-    monkeypatch.setattr(case, "Engine", lambda: engines.append(1) or Engine())
+    hear = look.hear
+    monkeypatch.setattr(look, "hear", lambda *given: engines.append(1) or hear(*given))
     stage.run()
-    assert len(stage.incidents) >= 10 > len(engines)
+    assert len(stage.incidents) >= 10 and len(engines) == 1

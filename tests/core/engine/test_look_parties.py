@@ -3,28 +3,46 @@
 import numpy as np
 import pytest
 
-from skywatch.core.intake.records import UPTIME
+from skywatch.core.intake.records import RECEPTION, UPTIME
 from skywatch.core.model.sites import make_sites
-from skywatch.core.second_look import company, listened
-from skywatch.core.second_look.company import HEARERS, TAUGHT, TEACHERS, Company, Hearings
+from skywatch.core.second_look import company, gathering, listened, look
+from skywatch.core.second_look.company import HEARERS, Company, Hearings
+from skywatch.core.second_look.gathering import Gathering
 from skywatch.core.second_look.listened import Listened, told_between
 from tests.core.engine.stage import HEAD, Stage, cruise
 from tests.core.engine.test_late import ASIDE, hold
 
 
+def copies_of(hearers):
+    """`hearers` has each aircraft's receivers, once for each copy."""
+    copies = np.zeros(sum(map(len, hearers.values())), RECEPTION)
+    copies["head"] = np.repeat([*hearers], [*map(len, hearers.values())])
+    copies["receiver"] = np.concatenate([*hearers.values()])
+    return copies
+
+
 def company_of(hearers, lats):
-    """`hearers` has each aircraft's receivers, once for each sample."""
-    pairs = [receiver << 24 | aircraft for aircraft in hearers for receiver in hearers[aircraft]]
     hearings = Hearings()
-    for half in np.array_split(pairs, 2):
+    for half in np.array_split(copies_of(hearers), 2):
         hearings.add(half)
         hearings.counted()
     return Company(hearings, make_sites([*map(str, lats)], lats, 8.0, 0.0))
 
 
-@pytest.mark.parametrize("most", [company.MOST_RECEPTIONS, 1], ids=["one party", "eight"])
-def test_every_spoof_is_found_among_only_some_of_the_receivers(most, monkeypatch):
-    monkeypatch.setattr(company, "MOST_RECEPTIONS", most)
+@pytest.mark.parametrize(
+    "limits",
+    [
+        [],
+        [(gathering, "MOST_RECEPTIONS")],
+        [(gathering, "MOST_RECEPTIONS"), (gathering, "MOST_BYTES"), (gathering, "PIECE")],
+        [(look, "MOST_ACCUSED")],
+        [(look, "_SUSPECTS_AT_ONCE")],
+    ],
+    ids=["one party", "eight", "eight readings", "a case each", "each one's verdicts apart"],
+)
+def test_every_spoof_is_found_among_only_some_of_the_receivers(limits, monkeypatch):
+    for module, name in limits:
+        monkeypatch.setattr(module, name, 1)
     stage, spoofed = Stage(), {HEAD, HEAD + 3, HEAD + 7}
     for head in range(HEAD, HEAD + 8):
         how = {"by": [1, 3, 4, 6, 7], "head": head}
@@ -37,8 +55,8 @@ def test_every_spoof_is_found_among_only_some_of_the_receivers(most, monkeypatch
 def test_a_hubs_aircraft_share_a_few_hearers_and_a_thinly_heard_one_keeps_all_its_own():
     hub = {aircraft: [*range(300)] for aircraft in range(1, 50)}
     heard = company_of(hub | {99: [7, 8, 9]}, np.linspace(50, 51, 300))
-    assert 300 - HEARERS - 3 <= len(heard.spare) <= 300 - HEARERS
-    assert not {7, 8, 9} & set(heard.spare)
+    assert HEARERS <= len(heard.everyone.receivers) <= HEARERS + 3
+    assert {7, 8, 9} <= set(heard.everyone.receivers)
 
 
 def test_a_spoof_is_found_though_some_of_its_hearers_are_spare(monkeypatch):
@@ -49,21 +67,46 @@ def test_a_spoof_is_found_though_some_of_its_hearers_are_spare(monkeypatch):
     assert "afterwards" in stage.incidents[0].evidence
 
 
-def test_an_aircraft_with_hundreds_of_hearers_brings_only_its_best_hearers_teachers():
-    others = {1000 * (1 + r) + k: [r] for r in range(300) for k in range(TEACHERS + 5)}
-    best = range(100, 100 + TAUGHT)
-    heard = company_of({1: [*range(300), *best, *best], **others}, np.linspace(50, 51, 300))
-    (party,) = heard.parties([1])
-    taught = sorted(others[each][0] for each in party.everyone - {1})
-    assert taught == sorted([*best] * (TEACHERS - 1))  # it is one of their teachers itself
+def test_an_aircraft_with_hundreds_of_hearers_brings_only_its_best():
+    best = [*range(100, 100 + HEARERS)]
+    heard = company_of({1: [*range(300), *best, *best]}, np.linspace(50, 51, 300))
+    assert heard.everyone.receivers.tolist() == best
 
 
-def test_parties_are_of_neighbours_and_leave_no_aircraft_out(monkeypatch):
-    monkeypatch.setattr(company, "MOST_RECEPTIONS", 30)
-    heard = company_of({1: [0], 2: [1], 3: [2], 4: [3]}, [10.0, 60.0, 11.0, 61.0])
-    parties = heard.parties([1, 2, 3, 4, 5])
-    assert sorted(sorted(party.wanted - {5}) for party in parties) == [[1, 3], [2, 4]]
-    assert sum(5 in party.wanted & party.everyone for party in parties) == 1
+def test_an_aircraft_that_two_heard_is_not_looked_at():
+    heard = company_of({1: [0, 1] * 50, 2: [2, 3, 4]}, np.linspace(50, 51, 5))
+    assert [each.tolist() for each in heard.everyone] == [[2], [2, 3, 4]]
+
+
+def test_parties_are_of_neighbours_and_leave_no_aircraft_out():
+    hearers = {aircraft: 3 * aircraft + np.arange(3) for aircraft in range(4)}
+    heard = company_of(hearers, np.repeat([10.0, 60.0, 11.0, 61.0], 3) + np.arange(12) / 100)
+    halves = heard.halves(heard.everyone)
+    assert sorted(sorted(party.aircraft) for party in halves) == [[0, 2], [1, 3]]
+
+
+@pytest.mark.parametrize("pieces", [5, 50, 200])
+def test_what_is_held_stays_within_bounds_however_much_comes_and_nothing_is_lost(
+    pieces, monkeypatch
+):
+    monkeypatch.setattr(gathering, "MOST_RECEPTIONS", 4000)
+    monkeypatch.setattr(gathering, "MOST_BYTES", 100_000)
+    hearers = {aircraft: aircraft + np.arange(5) for aircraft in range(60)}
+    heard, copies = company_of(hearers, np.linspace(10, 60, 64)), copies_of(hearers)
+    copies["body"] = np.random.default_rng(0).integers(1 << 56, size=len(copies))
+    pieces_of_half, parties, done = np.array_split(copies, 2) * pieces, [heard.everyone], []
+    while parties:
+        gathered = Gathering(heard, parties)
+        for piece in pieces_of_half:
+            gathered.add([piece])
+            assert sum(pile.size for pile in gathered._piles) <= 100_000
+        for party, own in gathered.emptied():
+            count = sum(map(len, own))
+            assert count == pieces * np.isin(copies["receiver"], party.receivers).sum()
+            assert count <= 4000 or len(party.aircraft) == 1
+            done += party.aircraft.tolist()
+        parties = gathered.put_off
+    assert sorted(done) == [*hearers]
 
 
 @pytest.mark.parametrize("most", [2, 1000])

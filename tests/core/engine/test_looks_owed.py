@@ -3,17 +3,19 @@
 import numpy as np
 import pytest
 
+from skywatch.base import squares
 from skywatch.core.engine.engine import Engine
-from skywatch.core.intake.records import BACKLOG, empty_batch, joined
+from skywatch.core.engine.judging.arrears import OLDEST_S
+from skywatch.core.intake.records import BACKLOG, UPTIME, empty_batch, joined
 from skywatch.core.second_look.extents import Extents
 from skywatch.core.second_look.planning import Look
-from skywatch.core.second_look.reordering import extent, within
+from skywatch.core.second_look.reordering import extent, sent_in
+from skywatch.live.scoring import desk
 from skywatch.offline.looking_back import LookingBack
 from tests.core.engine.stage import EVERYONE, T0, Stage
 from tests.core.engine.test_late import ASIDE, hold
 
-TOO_OLD = pytest.mark.xfail(reason="long-outage-spoof-unalerted", strict=True)
-LAPSES = pytest.mark.xfail(reason="second-looks-lapse", strict=True)
+TOO_OLD = pytest.mark.xfail(reason="long-outage-spoof-unalerted", strict=True, raises=IndexError)
 
 
 def owed(stage):
@@ -81,14 +83,55 @@ def test_a_second_connections_late_copies_of_what_was_judged_are_owed_none(again
     assert bool(len(owed(stage))) == is_owed
 
 
-@pytest.mark.parametrize("outage_s", [700, 3400, 4000, 80_000, pytest.param(90_000, marks=TOO_OLD)])
+@pytest.mark.parametrize(
+    ("told", "is_owed"),
+    [("as heard", False), ("with the backlog", True), ("but for that time", True), ("never", True)],
+)
+def test_second_copies_of_any_age_are_owed_none_if_the_first_were_all_delivered(told, is_owed):
+    stage, engine = Stage().fly(0, 400, by=range(3)), Engine()
+    stage.model.clocks["island"] = 0  # so that no verdict is fine
+    for _, time, clock, body, _, receiver, *_ in [*stage._rows[120:240]]:
+        stage.hear(time, body, receiver, clock, T0 + 380 - time, flags=BACKLOG, connection=1)
+    for now, batch in stage.batches():
+        since = T0 + 45 * (told == "but for that time")
+        is_told = now > since and (told != "with the backlog" or now > T0 + 380)
+        uptimes = [(since, now - 0.1, receiver) for receiver in range(3)] * (told != "never")
+        batch = batch._replace(uptimes=np.array(uptimes * is_told, UPTIME))
+        engine.tick(batch, stage.model, now, now)
+    assert bool(len(engine.owed_looks())) == is_owed
+
+
+def test_a_look_that_nobody_takes_is_told_as_overdue_there_and_then_as_missed():
+    stage, engine, missed, told = hold(Stage().fly(0, 40), 40, 60, 70), Engine(), None, []
+    for now, batch in stage.batches():
+        engine.tick(batch, stage.model, now, now)
+    here, far = squares.squares_at(np.array([50.0, 40.0]), np.array([8.0, 8.0]))
+    for after_s in 15, 55, OLDEST_S - 100, OLDEST_S + 100, OLDEST_S + 80_000, OLDEST_S + 90_000:
+        engine.tick(empty_batch(), stage.model, now := T0 + 70 + after_s, now)
+        runs = np.frombuffer(desk.unlooked(engine, now, stage.model.sites), "<u2")
+        missed = desk.missed(engine, now, missed)
+        span = missed and (round(missed.since - T0), round(missed.until - T0, -1))
+        told.append((*runs.searchsorted([here, far], "right") % 2, span))
+        engine = Engine.restore([engine.snapshot()])
+    nothing, overdue, lapsed = (0, 0, None), (1, 0, None), (0, 0, (40, 60))
+    assert told == [nothing, overdue, overdue, lapsed, lapsed, nothing]
+
+
+def test_a_backlog_that_is_too_old_for_a_look_is_told_as_missed():
+    (stage := hold(Stage().fly(0, 40), 40, 60, OLDEST_S + 5000, by=EVERYONE)).run()
+    assert np.subtract(stage.engine.missed_looks[:2], T0) == pytest.approx([40, 60], abs=1)
+
+
+@pytest.mark.parametrize(
+    "outage_s", [700, 3400, 4000, 80_000, 90_000, 170_000, pytest.param(180_000, marks=TOO_OLD)]
+)
 def test_a_spoof_that_waited_out_a_long_outage_opens_an_incident(outage_s):
     stage = hold(Stage().fly(0, 40).fly(80, 90), 40, 60, outage_s, ASIDE, by=EVERYONE)
     hold(stage, 60, 80, outage_s, by=EVERYONE).run()
     assert "afterwards" in stage.incidents[0].evidence
 
 
-@pytest.mark.parametrize("takes_s", [1200, 2000, 80_000, pytest.param(90_000, marks=LAPSES)])
+@pytest.mark.parametrize("takes_s", [1200, 2000, 80_000, 90_000])
 def test_a_slow_look_still_alerts_an_aircraft_that_has_gone(takes_s):
     stage, engine = (
         hold(Stage().fly(0, 40).fly(60, 70), 40, 60, 70, ASIDE, by=EVERYONE),
@@ -121,4 +164,4 @@ def test_later_looks_read_only_the_entries_that_hold_their_span():
     runs = extents.runs(3, len(batches) - 1, look)
     read = [batch for first, last in runs for batch in batches[first : last + 1]]
     assert len(read) < len(batches) / 10
-    assert len(within(joined(read), *look[:2]).receptions) == 30 * 2 * len(EVERYONE)
+    assert len(sent_in(joined(read).receptions, stage.model, *look[:2])) == 30 * 2 * len(EVERYONE)

@@ -73,6 +73,11 @@ async def with_its_log_passed_over(world):
     return cluster
 
 
+def put_off_looks(monkeypatch, until_s):
+    plan = looker.plan
+    monkeypatch.setattr(looker, "plan", lambda owed: plan(owed[: len(owed) * (now() > until_s)]))
+
+
 async def check_each_spoof_has_one_incident_that_replays(cluster):
     await cluster.settle(max(END_S, now()) + 20)
     changes = [change for tick in cluster.all_ticks() for change in tick.outcome.incidents]
@@ -109,10 +114,7 @@ def test_short_spoofs_in_a_log_that_was_passed_over_are_alerted_soon_after_its_r
 
 def test_a_look_that_has_waited_reads_little_of_what_was_recorded_meanwhile(monkeypatch):
     async def scenario(world):
-        ask, waits = looker._Desks.ask, lambda: now() < BACK_S + 14
-        monkeypatch.setattr(
-            looker._Desks, "ask", lambda desks, own: ask(desks, own * (not waits()))
-        )
+        put_off_looks(monkeypatch, BACK_S + 14)
         monkeypatch.setattr(planning, "_OTHERS_S", 2.0)
         cluster = await with_its_log_passed_over(world)
         _, finding = await check_each_spoof_has_one_incident_that_replays(cluster)
@@ -124,13 +126,13 @@ def test_a_look_that_has_waited_reads_little_of_what_was_recorded_meanwhile(monk
 @pytest.mark.parametrize("victims", ["writers", "scorers", "learner", "reshard"])
 def test_a_failure_between_two_findings_loses_and_repeats_none(victims, monkeypatch):
     async def scenario(world):
-        reported, report = asyncio.Event(), looker._Desks.report
+        reported, report = asyncio.Event(), looker._report
 
         async def report_and_tell(*args):
             await report(*args)
             reported.set()
 
-        monkeypatch.setattr(looker._Desks, "report", report_and_tell)
+        monkeypatch.setattr(looker, "_report", report_and_tell)
         cluster = await with_its_log_passed_over(world)
         await reported.wait()
         names = {
@@ -166,7 +168,7 @@ def test_a_look_at_an_old_span_that_never_ends_holds_up_no_new_one(monkeypatch):
 
     async def with_an_old_span(*args):
         owed = await hand_in(*args)
-        old = np.array([(START - 5000, START - 4000, START, 1)], OWED)
+        old = np.array([(START - 5000, START - 4000, START, 1, 0)], OWED)
         return msgspec.structs.replace(owed, spans=join([owed.spans, old]))
 
     async def slowly(look, *rest):

@@ -17,8 +17,14 @@ from skywatch.core.engine.outcome import Found, IncidentChange, incident_id
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.records import NONE
 
-OWED = np.dtype([("since", "f8"), ("until", "f8"), ("at", "f8"), ("aircraft", "u4")], align=True)
-"""A span of an aircraft's flight that wants a second look, and has since its copies came `at`."""
+OWED = np.dtype(
+    [("since", "f8"), ("until", "f8"), ("at", "f8"), ("aircraft", "u4"), ("receiver", "i4")],
+    align=True,
+)
+"""A span of an aircraft's flight that wants a second look, and has since its copies came `at`.
+
+`receiver` is one of its late hearers, and so tells roughly where it really was.
+"""
 
 _FOUND_LATE: Final = "This was found afterwards, in receptions that were held up on their way."
 _ENDINGS: Final = {
@@ -33,6 +39,14 @@ class Taken(NamedTuple):
     since: int
     until: int
     aircraft: tuple[int, ...]
+
+
+class Missed(NamedTuple):
+    """Some spans between these times of sending got no look, since they were too old for one."""
+
+    since: float
+    until: float
+    at: float  # when the last was given up
 
 
 class Review(NamedTuple):
@@ -51,15 +65,20 @@ class Backlogs:
 
     def __init__(self) -> None:
         self.due = self._worth_a_look_at = math.inf
+        self.missed: Missed | None = None
+        """The last that it gave up. This is no part of a snapshot."""
 
-    def note(self, sky: Sky, receptions: Array, slots: Array, tick: Tick) -> None:
-        if arrears.note(sky.aircraft, receptions, slots, tick.clocks, tick.now):
+    def note(self, sky: Sky, receptions: Array, slots: Array, delivered: Array, tick: Tick) -> None:
+        if arrears.note(sky.aircraft, receptions, slots, delivered, tick):
             self.due = tick.now
 
     def advance(self, sky: Sky, now: float, review: Review, work: Work) -> None:
         if review.looked:
             _strike_off(sky, review)
-        self.due, self._worth_a_look_at = arrears.advance(sky, now, work)
+        ends = np.array([math.inf, -math.inf])
+        self.due, self._worth_a_look_at = arrears.advance(sky, now, work, ends)
+        if ends[0] < ends[1]:
+            self.missed = Missed(float(ends[0]), float(ends[1]), now)
 
     def owed(self, sky: Sky, now: float) -> Array:
         if now < self._worth_a_look_at:
@@ -69,6 +88,7 @@ class Backlogs:
         owed = np.zeros(len(slots), OWED)
         owed["since"], owed["until"] = rows["owed_since"][slots], rows["owed_until"][slots]
         owed["at"], owed["aircraft"] = rows["owed_at"][slots], addresses[slots]
+        owed["receiver"] = rows["receiver"][slots]
         return owed
 
 

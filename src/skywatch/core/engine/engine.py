@@ -12,7 +12,7 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine import invariants
 from skywatch.core.engine import snapshot as snapshots
-from skywatch.core.engine.backlogs import NO_REVIEW, Backlogs, Review, take_findings
+from skywatch.core.engine.backlogs import NO_REVIEW, Backlogs, Missed, Review, take_findings
 from skywatch.core.engine.episodes import Episodes
 from skywatch.core.engine.judging.context import Tick, Work, new_output, new_work
 from skywatch.core.engine.judging.fingerprint.crowd import crowd_of
@@ -81,12 +81,13 @@ class Engine:
         self._roster.age(now, held_from)
         receptions, slots = by_aircraft(batch.receptions, self._roster)
         self._now, batch = now, batch._replace(receptions=receptions)
+        delivered = self.listening.spans.copy()
         self.listening.update(batch.uptimes, len(model.clocks))
         tick = self._tick_at(model, now, issued, held_from)
         picked = np.empty(len(receptions) * self.teaches, bool)
         pick_for_couplings(receptions[: len(picked)], self._shares, picked)
         copies = receptions.compress(picked)  # before they are redated
-        self._group(receptions, slots, tick)
+        self._group(receptions, slots, delivered, tick)
         self._name(batch.squitters, now)
         due = (self._roster.sky.due <= now).nonzero()[0]
         self._make_room(len(due))
@@ -110,6 +111,10 @@ class Engine:
     def owed_looks(self) -> Array:
         """The OWED spans, once a second look at them is worth taking."""
         return self._backlogs.owed(self._roster.sky, self._now)
+
+    @property
+    def missed_looks(self) -> Missed | None:
+        return self._backlogs.missed
 
     @property
     def due(self) -> float:
@@ -185,7 +190,7 @@ class Engine:
         if model := rehearsal._model:
             self._use(model)
             tick = self._tick_at(model, self._now, self._now, math.inf)
-            self._group(*by_aircraft(receptions, self._roster), tick)
+            self._group(*by_aircraft(receptions, self._roster), self.listening.spans[:0], tick)
         take_evidence(self._roster, rehearsal._roster, self._now)
 
     def _tick_at(self, model: Model, now: float, issued: float, held_from: float) -> Tick:
@@ -204,7 +209,7 @@ class Engine:
             self._shares, self._delays = self._feeds["share"].copy(), delays_of(self._feeds)
             self._model = model
 
-    def _group(self, receptions: Array, slots: Array, tick: Tick) -> None:
+    def _group(self, receptions: Array, slots: Array, delivered: Array, tick: Tick) -> None:
         if not (count := len(receptions)):
             return
         roster, done = self._roster, 0
@@ -212,7 +217,7 @@ class Engine:
             roster.reserve(_LEAST_GROWTH, MAX_COPIES)
             if roster.sky.spare_memos[0] < MOST_AT_ONCE:
                 roster.sweep_memos(roster.sky.aging[0])
-        self._backlogs.note(roster.sky, receptions, slots, tick)  # as they are now dated
+        self._backlogs.note(roster.sky, receptions, slots, delivered, tick)  # as they are now dated
 
     def _visit(self, due: Array, tick: Tick) -> None:
         sky, out = self._roster.sky, self._out

@@ -11,7 +11,7 @@ from skywatch.core.engine.judging import arrears
 from skywatch.core.engine.judging.incidents import CLEARING_S
 from skywatch.core.engine.outcome import IncidentChange, began_of
 
-LATEST_ALERT_S: Final = arrears.OLDEST_S + arrears.LAPSES_S
+LATEST_ALERT_S: Final = arrears.OLDEST_S
 """No finding is taken later than this after its message."""
 
 EPISODE = np.dtype([("since", "f8"), ("until", "f8"), ("aircraft", "u4")], align=True)

@@ -1,11 +1,13 @@
-"""The case against one aircraft: all that its own copies need to convict it again.
+"""The case against some aircraft: all that each one's own copies need to convict it again.
 
 Learning is not bit-exact, and needs other aircraft, which the archive does not keep for ever. So a
-case holds what was learned of the aircraft's hearers, as the calibration log does for a verdict.
+case holds what was learned of their hearers, as the calibration log does for a verdict.
 """
 
 import math
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from functools import partial
 from typing import Final, Literal, NamedTuple, TypeAlias
 
 import msgspec
@@ -27,11 +29,12 @@ from skywatch.core.model.clocks import no_guests, survey_of, surveyed_clocks
 from skywatch.core.model.model import Model
 from skywatch.core.model.zones import no_zones
 from skywatch.core.physics import FASTEST_M_S
+from skywatch.core.second_look.district import District
 from skywatch.core.second_look.reordering import ticks
 
-FORMAT: Final = "case/1"
-MOST_HEARERS: Final = 200
-"""A case keeps the lessons of those that heard most, so that it always fits in one message."""
+FORMAT: Final = "case/2"
+MOST_ACCUSED, MOST_HEARERS = 100, 200
+"""So that a case always fits in one message."""
 
 Ending: TypeAlias = Literal["cleared", "unheard"]
 
@@ -47,13 +50,27 @@ class Lesson(NamedTuple):
         return Lesson(self.clocks.take(rows), self.radios.take(rows), self.zones)
 
 
+class Accused(NamedTuple):
+    confirmed: Array  # the time and resolution of each clean verdict that was issued then
+    left_out: tuple[int, ...] = ()  # the ids of copies that may be misdated
+
+    def clears(self, now: float, offset_km: float) -> bool:
+        """Whether the verdicts that were issued next would close an incident of this size."""
+        times, resolutions_km = self.confirmed.T
+        next_up = slice(*times.searchsorted([now, now + CLEARING_S + LONGEST_STEP_S], "right"))
+        return clean_seconds(times[next_up][resolutions_km[next_up] <= offset_km]) >= CLEARING_S
+
+
 class Case(msgspec.Struct, frozen=True):
     since: int  # the span of its input
     until: int
-    hearers: Array  # the receivers that the lessons are of
+    network: Array  # the receivers of its `District`
+    hearers: Array  # the district's numbers for those that the lessons are of
     lessons: list[Lesson]  # one for each second from `since`
-    left_out: tuple[int, ...] = ()  # the ids of copies that may be misdated
-    confirmed: Array = np.zeros((0, 2))  # the time and resolution of each clean verdict issued then
+    accused: dict[int, Accused]  # by address
+
+    def against(self, aircraft: Collection[int]) -> "Case":
+        return replace(self, accused={each: self.accused[each] for each in aircraft})
 
 
 class Episode(NamedTuple):
@@ -77,6 +94,11 @@ class Episode(NamedTuple):
         return Found(**told, clean_s=clean_s)
 
 
+class Heard(NamedTuple):
+    verdicts: pa.Table
+    episodes: list[Episode]  # in order
+
+
 def encode_case(case: Case) -> bytes:
     return zstandard.compress(pack(FORMAT, case))
 
@@ -93,14 +115,35 @@ def timeless(model: Model) -> Model:
     return model.with_parts(clocks=clocks, radios=radios, zones=no_zones(), guests=no_guests())
 
 
-def hear(case: Case, ordered: Batch, start: Model) -> list[Episode]:
-    """Run the aircraft alone, from a `timeless` model. Returns its episodes in order."""
-    outcomes = [*_outcomes(case, ordered, start)]
-    ends = {c.incident: c.spoofed_until for each in outcomes for c in each.incidents}
-    alerts = {c.incident: c for each in outcomes for c in each.incidents if c.state != "closed"}
-    verdicts = verdict_table(*outcomes)
-    suspect = verdicts.filter(pc.field("verdict") == "suspect").to_pylist()
-    clean = verdicts.filter(pc.field("verdict") == "clean")["time"].to_pylist()
+def hear(case: Case, ordered: Batch, district: District) -> dict[int, Heard]:
+    """Run the accused in one engine. They share no state, so each comes out as it would alone."""
+    outcomes, changes = [*_outcomes(case, ordered, district.model)], defaultdict(list)
+    for change in (each for outcome in outcomes for each in outcome.incidents):
+        changes[int(change.aircraft, 16)].append(change)
+    verdicts = by_aircraft(verdict_table(*outcomes), case.accused)
+    return {each: Heard(own, _episodes(changes[each], own)) for each, own in verdicts.items()}
+
+
+def by_aircraft(verdicts: pa.Table, aircraft: Collection[int]) -> dict[int, pa.Table]:
+    """Each one's, in their order."""
+    names = pa.array([f"{each:06x}" for each in aircraft], pa.string())
+    owners = pc.index_in(verdicts["aircraft"], names).fill_null(len(names)).to_numpy()
+    verdicts, counts = verdicts.take(owners.argsort(kind="stable")), np.bincount(owners)
+    ends = np.append(0, np.pad(counts, (0, len(names))).cumsum())
+    return {each: verdicts[ends[row] : ends[row + 1]] for row, each in enumerate(aircraft)}
+
+
+def clean_seconds(times: Array) -> float:
+    """What clean verdicts at these rising times count towards closing an incident."""
+    return float(np.minimum(np.diff(times), LONGEST_STEP_S).sum())
+
+
+def _episodes(changes: list[IncidentChange], verdicts: pa.Table) -> list[Episode]:
+    ends = {each.incident: each.spoofed_until for each in changes}
+    alerts = {each.incident: each for each in changes if each.state != "closed"}
+    needed = verdicts.select(["id", "incident", "frame", "receptions", "verdict", "time"])
+    suspect = needed.filter(pc.equal(needed["verdict"], "suspect")).to_pylist()
+    clean = needed["time"].filter(pc.equal(needed["verdict"], "clean")).to_pylist()
     starts = [*(each.spoofed_from or each.time for each in alerts.values()), math.inf]
     episodes = []
     for (name, alert), next_since in zip(alerts.items(), starts[1:], strict=True):
@@ -113,34 +156,26 @@ def hear(case: Case, ordered: Batch, start: Model) -> list[Episode]:
     return episodes
 
 
-def verdicts_of(case: Case, ordered: Batch, start: Model) -> pa.Table:
-    """The verdicts from which `hear` takes its episodes."""
-    return verdict_table(*_outcomes(case, ordered, start))
-
-
-def clean_seconds(times: Array) -> float:
-    """What clean verdicts at these rising times count towards closing an incident."""
-    return float(np.minimum(np.diff(times), LONGEST_STEP_S).sum())
-
-
 def _outcomes(case: Case, ordered: Batch, start: Model) -> Iterator[Outcome]:
-    """A look may lack the clocks that cleared the aircraft at the time. It would then take its
-    next spoof for more of the last, or for its end. So there a new engine takes over.
+    """A look may lack the clocks that cleared an aircraft at the time. It would then take its
+    next spoof for more of the last, or for its end. So there that aircraft begins afresh.
     """
-    engine, model, lessons, open_km = Engine(), start, iter(case.lessons), 0.0
-    long_after, (times, resolutions_km) = case.until + 2 * UNHEARD_S, case.confirmed.T
+    engine, model, lessons, open_km = Engine(), start, iter(case.lessons), dict[int, float]()
+    engine.teaches, long_after = False, case.until + 2 * UNHEARD_S
     clocks, radios = join([start.clocks]), join([start.radios])  # each lesson has the same rows
-    copies = ordered.receptions
-    ordered = ordered._replace(receptions=copies.compress(~np.isin(copies["id"], case.left_out)))
+    copies, left_out = ordered.receptions, [n for it in case.accused.values() for n in it.left_out]
+    copies = copies.compress(np.isin(copies["head"] & 0xFFFFFF, [*case.accused]))
+    ordered = ordered._replace(receptions=copies.compress(~np.isin(copies["id"], left_out)))
     for now, batch in ticks(ordered, case.since, case.since + len(case.lessons)):
         yield (outcome := engine.tick(batch, model, now, now)[0])
-        for change in outcome.incidents:
-            open_km = change.offset_km or 0.0
+        open_km |= {int(each.aircraft, 16): each.offset_km or 0.0 for each in outcome.incidents}
         if now.is_integer():
-            next_up = (times > now) & (times < now + CLEARING_S + LONGEST_STEP_S)
-            if clean_seconds(times[next_up & (resolutions_km <= open_km)]) >= CLEARING_S:
-                yield engine.tick(empty_batch(), start, long_after, long_after)[0]
-                engine, open_km = Engine(), 0.0
+            if gone := [a for a, km in open_km.items() if case.accused[a].clears(now, km)]:
+                state = [engine.snapshot()]
+                ending = Engine.restore(state, partial(np.isin, test_elements=gone))
+                yield ending.tick(empty_batch(), start, long_after, long_after)[0]
+                engine = Engine.restore(state, partial(np.isin, test_elements=gone, invert=True))
+                open_km = {a: km for a, km in open_km.items() if a not in gone}
             lesson = next(lessons)
             clocks[case.hearers], radios[case.hearers] = lesson.clocks, lesson.radios
             model = model.with_parts(clocks=clocks, radios=radios, zones=lesson.zones)

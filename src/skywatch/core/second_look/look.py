@@ -6,14 +6,12 @@ message has had its own. Only its incidents are, and the live engine decides whe
 """
 
 import math
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from functools import partial
-from typing import Final, Protocol, TypeVar
+from typing import Final, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
-import zstandard
 from msgspec.structs import replace
 
 from skywatch.base.jit import Array
@@ -21,36 +19,45 @@ from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.judging.incidents import CLEARING_S
 from skywatch.core.engine.outcome import Found, IncidentChange
 from skywatch.core.engine.sequencing.records import SETTLE_S
-from skywatch.core.intake.records import RECEPTION, Batch
+from skywatch.core.intake.records import Batch
 from skywatch.core.learning.teacher import Calibrator
 from skywatch.core.model.model import Model
+from skywatch.core.second_look import gathering
 from skywatch.core.second_look.case import (
+    MOST_ACCUSED,
     MOST_HEARERS,
+    Accused,
     Case,
     Episode,
+    Heard,
     Lesson,
+    by_aircraft,
     clean_seconds,
     hear,
     timeless,
-    verdicts_of,
 )
-from skywatch.core.second_look.company import Company, Hearings, Party, sample
+from skywatch.core.second_look.company import Company, Hearings, Party
 from skywatch.core.second_look.district import District
+from skywatch.core.second_look.gathering import Gathering
 from skywatch.core.second_look.listened import Listened
 from skywatch.core.second_look.misdating import misdated
 from skywatch.core.second_look.planning import LEAD_S, Look
-from skywatch.core.second_look.reordering import in_order_of_sending, redated, ticks, within
+from skywatch.core.second_look.reordering import in_order_of_sending, sent_in, ticks
 from skywatch.core.second_look.telling import cause_of, confirmed, ending_of, is_news, was_told
 
-_PARTIES_A_READING: Final = 6
+_SUSPECTS_AT_ONCE: Final = 5 * MOST_ACCUSED  # whose verdicts are read
+_COUNTED_OF: Final = 500  # of more aircraft's copies, only so many's worth are counted
+_SPARSEST: Final = 8  # down to one in so many
 _T = TypeVar("_T")
 
 
 class Recorded(Protocol):
     """What has been recorded since a look's span began, and somewhere to work on it."""
 
-    def batches(self, aircraft: frozenset[int] | None) -> AsyncIterator[Batch]:
-        """The input of these aircraft, or of all, with every uptime."""
+    def batches(
+        self, aircraft: frozenset[int] | None, receivers: frozenset[int] | None
+    ) -> AsyncIterator[Batch]:
+        """At least the input of these aircraft from these receivers. None stands for all."""
 
     async def verdicts(self, aircraft: frozenset[int]) -> pa.Table:
         """The verdicts that were issued on them, with the columns of `verdict_table`."""
@@ -59,62 +66,89 @@ class Recorded(Protocol):
         """Run a step of the look, once no live work needs the processor."""
 
 
-async def take(look: Look, recorded: Recorded, model: Model) -> AsyncIterator[tuple[Found, Case]]:
-    """The spoofs that the look finds and no verdict has told of, each with its case."""
-    start, hearings, listening = timeless(model), Hearings(), Listened(look.since, look.until)
-    async for batch in recorded.batches(None):
-        hearings.add(sample(batch, look.since, look.until))
-        listening.add(batch.uptimes)
-    listened = await recorded.work(listening.spans)
-    company = await recorded.work(partial(Company, hearings, model.sites))
-    del hearings, listening
-    parties = await recorded.work(partial(company.parties, look.aircraft))
-    async for party, packed in _inputs(parties, company.spare, look, recorded, start):
-        study = await recorded.work(partial(_Study, look, packed, listened, company.spare, start))
-        packed.clear()
-        while await recorded.work(study.go_on):
-            pass
-        if suspects := party.wanted.intersection(study.suspects):
-            issued = await recorded.verdicts(suspects)
-            for aircraft in sorted(suspects):
-                for found in await recorded.work(partial(study.accuse, aircraft, issued)):
-                    yield found
-        del study  # before the next is read
+class Result(NamedTuple):
+    """The look is done with these aircraft."""
+
+    aircraft: frozenset[int]
+    found: tuple[Found, ...] = ()  # every spoof of theirs that no verdict has told of
+    case: Case | None = None  # from which those come
 
 
-async def _inputs(
-    parties: list[Party], spare: Array, look: Look, recorded: Recorded, start: Model
-) -> AsyncIterator[tuple[Party, list[bytes]]]:
-    """Each party's copies, compressed, so that one reading of the record serves several."""
-    for first in range(0, len(parties), _PARTIES_A_READING):
-        group = parties[first : first + _PARTIES_A_READING]
-        members = [(np.array([*each.wanted]), np.array([*each.everyone])) for each in group]
-        packed: list[list[bytes]] = [[] for _ in group]
-        async for batch in recorded.batches(frozenset().union(*(each.everyone for each in group))):
-            copies = within(redated(batch, start), look.since, look.until).receptions
-            heard, rows = np.unique(copies["head"] & 0xFFFFFF, return_inverse=True)
-            teaches = ~np.isin(copies["receiver"], spare)
-            for own, (wanted, everyone) in zip(packed, members, strict=True):
-                ours = np.isin(heard, wanted)[rows] | np.isin(heard, everyone)[rows] & teaches
-                own.append(zstandard.compress(copies.compress(ours).tobytes(), 1))
-        for party in group:
-            yield party, packed.pop(0)
+async def take(look: Look, recorded: Recorded, model: Model) -> AsyncIterator[Result]:
+    """Each of the look's aircraft is in one result."""
+    start = timeless(model)
+    company = await _company(look, recorded, start)
+    if seldom_heard := look.aircraft.difference(company.everyone.aircraft.tolist()):
+        yield Result(seldom_heard)
+    parties = [company.everyone] * (seldom_heard != look.aircraft)
+    while parties:
+        gathered = Gathering(company, parties)
+        listened = await _gather(gathered, parties, look, recorded, start)
+        for party, copies in gathered.emptied():
+            study = await recorded.work(partial(_Study, look, party, copies, listened, start))
+            while await recorded.work(study.go_on):
+                pass
+            async for result in _results(study, party, recorded):
+                yield result
+            del study  # before the next is unpacked
+        parties = gathered.put_off
+
+
+async def _company(look: Look, recorded: Recorded, start: Model) -> Company:
+    hearings, wanted = Hearings(), np.array([*look.aircraft])
+    one_in = min(1 + len(wanted) // _COUNTED_OF, _SPARSEST)
+    async for batch in recorded.batches(look.aircraft, None):
+        few = batch.receptions.compress(batch.receptions["id"] % one_in == 0)
+        own = few.compress(np.isin(few["head"] & 0xFFFFFF, wanted))
+        hearings.add(sent_in(own, start, look.since, look.until))
+    return await recorded.work(partial(Company, hearings, start.sites))
+
+
+async def _gather(
+    gathered: Gathering, parties: list[Party], look: Look, recorded: Recorded, start: Model
+) -> Array:
+    """Returns the spans in which the parties' receivers listened."""
+    listening, pieces, count = Listened(look.since, look.until), [], 0
+    is_wanted = np.zeros(len(start.radios) + 1, bool)  # the last, of any newer
+    is_wanted[np.concatenate([party.receivers for party in parties])] = True
+    async for batch in recorded.batches(None, frozenset(np.flatnonzero(is_wanted).tolist())):
+        copies, uptimes = (
+            each.compress(is_wanted.take(each["receiver"], mode="clip")) for each in batch[:2]
+        )
+        listening.add(uptimes)
+        pieces.append(sent_in(copies, start, look.since, look.until))
+        if (count := count + len(pieces[-1]) + 1) > gathering.PIECE:
+            await recorded.work(partial(gathered.add, pieces))
+            pieces, count = [], 0
+    await recorded.work(partial(gathered.add, pieces))
+    return await recorded.work(listening.spans)
+
+
+async def _results(study: "_Study", party: Party, recorded: Recorded) -> AsyncIterator[Result]:
+    suspects = [each for each in party.aircraft.tolist() if each in study.suspects]
+    rest = frozenset(party.aircraft.tolist())
+    for first in range(0, len(suspects), _SUSPECTS_AT_ONCE):
+        some = suspects[first : first + _SUSPECTS_AT_ONCE]
+        verdicts = await recorded.verdicts(frozenset(some))
+        issued = await recorded.work(partial(by_aircraft, verdicts, some))
+        cases = study.cases(issued)
+        while case := await recorded.work(partial(next, cases, None)):
+            rest = rest.difference(case.accused)
+            yield await recorded.work(partial(study.prove, case, issued))
+    if rest:
+        yield Result(rest)
 
 
 class _Study:
-    """Judges a party's traffic, and learns from it, in a network of only its hearers."""
+    """Judges all that a party's hearers heard, and learns from it, in a network of only those."""
 
     def __init__(
-        self, look: Look, packed: list[bytes], uptimes: Array, spare: Array, start: Model
+        self, look: Look, party: Party, copies: Iterable[Array], uptimes: Array, start: Model
     ) -> None:
-        self._look, self._start = look, start
-        ordered = in_order_of_sending(
-            [np.frombuffer(zstandard.decompress(each), RECEPTION) for each in packed]
-        )
-        self._input = Batch(ordered, uptimes)
+        self._look, self._network = look, party.receivers
+        self._district = District(start, party.receivers)
+        self._input = self._district.own(Batch(in_order_of_sending([*copies]), uptimes))
         self._ticks = ticks(self._input, look.since, look.until + math.ceil(SETTLE_S))
-        self._hearers = np.setdiff1d(np.flatnonzero(self._copies_by_receiver(self._input)), spare)
-        self._district = District(start, self._hearers)
         self._model = self._district.model
         self._engine, self._calibrator = Engine(), Calibrator(self._model)
         self._lessons: list[Lesson] = []
@@ -124,7 +158,7 @@ class _Study:
     def go_on(self) -> bool:
         """Take the next second, unless none is left."""
         for now, batch in self._ticks:
-            outcome, training = self._engine.tick(self._district.own(batch), self._model, now, now)
+            outcome, training = self._engine.tick(batch, self._model, now, now)
             self._calibrator.observe(training, self._engine.listening.spans, self._model)
             for alert in outcome.incidents:
                 if alert.state == "closed":
@@ -138,29 +172,46 @@ class _Study:
                 return True
         return False
 
-    def accuse(self, aircraft: int, issued: pa.Table) -> list[tuple[Found, Case]]:
-        """Its untold episodes. They come from the case alone, just as in a replay."""
-        issued = issued.filter(pc.field("aircraft") == f"{aircraft:06x}")
-        clean = confirmed(issued, self._look.until)
-        if all(
-            self._is_old(each, issued, clean[:, 0]) for each in self.suspects[aircraft].values()
-        ):
-            return []
-        receptions = self._input.receptions
-        own = Batch(
-            receptions.compress(receptions["head"] & 0xFFFFFF == aircraft), self._input.uptimes
+    def cases(self, issued: dict[int, pa.Table]) -> Iterator[Case]:
+        """Against those that may have an untold episode. Neighbours share one, and its lessons."""
+        accused = {}
+        for address, own in issued.items():
+            clean, alerts = confirmed(own, self._look.until), self.suspects[address].values()
+            if not all(self._is_old(each, own, clean[:, 0]) for each in alerts):
+                accused[address] = Accused(clean)
+        aircraft, copies = np.array(sorted(accused), np.int64), self._copies_of(accused)
+        hears = np.zeros((len(aircraft), len(self._network)), bool)
+        hears[aircraft.searchsorted(copies["head"] & 0xFFFFFF), copies["receiver"]] = True
+        hears &= hears.cumsum(axis=1) <= MOST_HEARERS
+        while len(aircraft):
+            order = np.argsort(-(hears & hears[0]).sum(axis=1), kind="stable")
+            aircraft, hears = aircraft[order], hears[order]
+            shared = np.logical_or.accumulate(hears[:MOST_ACCUSED])
+            count = np.count_nonzero(shared.sum(axis=1) <= MOST_HEARERS)
+            rows, together = np.flatnonzero(shared[count - 1]), aircraft[:count].tolist()
+            lessons, span = [lesson.only(rows) for lesson in self._lessons], self._look[:2]
+            yield Case(*span, self._network, rows, lessons, accused).against(together)
+            aircraft, hears = aircraft[count:], hears[count:]
+
+    def prove(self, case: Case, issued: dict[int, pa.Table]) -> Result:
+        """The untold episodes. They come from the case alone, just as in a replay."""
+        own = self._input._replace(receptions=self._copies_of(case.accused))
+        heard, doubted = hear(case, own, self._district), {}
+        for aircraft, accused in case.accused.items():
+            copies = own.receptions.compress(own.receptions["head"] & 0xFFFFFF == aircraft)
+            if self._news(heard[aircraft], issued[aircraft]) and (
+                left_out := misdated(copies, heard[aircraft].verdicts, issued[aircraft])
+            ):
+                doubted[aircraft] = accused._replace(left_out=left_out)
+        if doubted:
+            case = replace(case, accused=case.accused | doubted)
+            heard |= hear(case.against(doubted), own, self._district)
+        found = (
+            each.alert(*cause_of(each, issued[aircraft]), *ending_of(each, issued[aircraft]))
+            for aircraft in heard
+            for each in self._news(heard[aircraft], issued[aircraft])
         )
-        copies = self._copies_by_receiver(own)[self._hearers]
-        rows = np.argsort(-copies, kind="stable")[: min(np.count_nonzero(copies), MOST_HEARERS)]
-        lessons = [lesson.only(rows) for lesson in self._lessons]
-        case = Case(self._look.since, self._look.until, self._hearers[rows], lessons, (), clean)
-        news = self._news(case, own, issued)
-        if news and (left_out := misdated(own, verdicts_of(case, own, self._start), issued)):
-            case = replace(case, left_out=left_out)
-            news = self._news(case, own, issued)
-        return [
-            (each.alert(*cause_of(each, issued), *ending_of(each, issued)), case) for each in news
-        ]
+        return Result(frozenset(heard), tuple(found), case)
 
     def _is_old(self, alert: IncidentChange, issued: pa.Table, clean_times: Array) -> bool:
         """If it was cleared at the time, and not here, what seems more of it may be another."""
@@ -168,12 +219,10 @@ class _Study:
         meanwhile = clean_times[(clean_times > since) & (clean_times < until)]
         return clean_seconds(meanwhile) < CLEARING_S and was_told(alert, alert.time, issued)
 
-    def _news(self, case: Case, own: Batch, issued: pa.Table) -> list[Episode]:
-        heard = hear(case, own, self._start)
-        return [
-            each for each in heard if each.until >= case.since + LEAD_S and is_news(each, issued)
-        ]
+    def _news(self, heard: Heard, issued: pa.Table) -> list[Episode]:
+        since = self._look.since + LEAD_S
+        return [each for each in heard.episodes if each.until >= since and is_news(each, issued)]
 
-    def _copies_by_receiver(self, batch: Batch) -> Array:
-        known = len(self._start.clocks)
-        return np.bincount(batch.receptions["receiver"], minlength=known)[:known]
+    def _copies_of(self, aircraft: Iterable[int]) -> Array:
+        copies = self._input.receptions
+        return copies.compress(np.isin(copies["head"] & 0xFFFFFF, [*aircraft]))

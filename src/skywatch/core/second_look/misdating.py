@@ -24,7 +24,6 @@ from skywatch.base.jit import Array
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.sequencing.position.pairs import HALF_ZONE_M
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import Batch
 from skywatch.core.physics import FASTEST_M_S, HARDEST_TURN_M_S2
 
 _SLIP_M: Final = 300.0  # of a position, by the error of its time
@@ -41,14 +40,14 @@ class _Claim(NamedTuple):
     body: int
 
 
-def misdated(ordered: Batch, looked: pa.Table, issued: pa.Table) -> tuple[int, ...]:
+def misdated(copies: Array, looked: pa.Table, issued: pa.Table) -> tuple[int, ...]:
     """Their ids, for one aircraft. `looked` has a look's verdicts on it, and `issued` the live."""
     arrived = {_body(row): row["issued"] for row in _rows(issued, ("issued", "descending"))}
     # A stretch's first message may have no place in the look, and is no part of the other path.
     unplaced = looked["frame"].filter(looked["lat"].is_null()).combine_chunks()
     newest, path = max(arrived.values()), _claims(issued.filter(~pc.field("frame").isin(unplaced)))
     late_s = {each: arrived.get(each.body, newest) - each.time for each in _claims(looked)}
-    copies, doubted = ordered.receptions, _are_stale(ordered.receptions, issued)
+    doubted = _are_stale(copies, issued)
     for stretch in _stretches(each for each in late_s if late_s[each] > LIVE_S):
         if _fits_later(stretch, path, min(late_s[each] for each in stretch)):
             same = np.isin(copies["body"], np.array([each.body for each in stretch], np.uint64))

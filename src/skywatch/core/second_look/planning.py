@@ -1,7 +1,7 @@
 """Divides what aircraft are owed into looks."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Final, NamedTuple
 
 from skywatch.base.jit import Array
@@ -21,10 +21,9 @@ class Look(NamedTuple):
     aircraft: frozenset[int]
     came_by: float = math.inf  # what was recorded later is not read, however long it has waited
 
-    def taken(self, owed: Array) -> Taken:
-        """What it covers of one shard's OWED spans."""
-        own = sorted(self.aircraft.intersection(owed["aircraft"].tolist()))
-        return Taken(self.since + LEAD_S, self.until - TAIL_S, tuple(own))
+    def taken(self, aircraft: Iterable[int]) -> Taken:
+        """What it covers of these aircraft's OWED spans."""
+        return Taken(self.since + LEAD_S, self.until - TAIL_S, tuple(sorted(aircraft)))
 
 
 def plan(owed: Array) -> Iterator[Look]:

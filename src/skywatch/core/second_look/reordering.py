@@ -17,33 +17,23 @@ TICKS_PER_S: Final = 2
 _JUST_AFTER_S: Final = 1e-3
 
 
-def redated(batch: Batch, model: Model) -> Batch:
-    """With the lags that intake could not see."""
-    receptions = join([batch.receptions])
-    redate_all(receptions, model.radios)
-    return batch._replace(receptions=receptions)
-
-
-def within(batch: Batch, since: int, until: int) -> Batch:
-    """With only the copies to judge that may have been sent in this span."""
-    receptions = batch.receptions
-    heard = receptions["server_time"] - receptions["lag_s"]
-    sent = (heard > since) & ((heard <= until) | _are_undated(receptions))
-    judged = receptions["flags"] & EXCESS == 0
-    return Batch(receptions.compress(sent & judged), batch.uptimes)
+def sent_in(copies: Array, model: Model, since: int, until: int) -> Array:
+    """Those to judge that may be from this span, with the lags that intake could not see."""
+    heard = _heard(copies := _redated(copies, model))
+    sent = (heard > since) & ((heard <= until) | _are_undated(copies))
+    return copies.compress(sent & (copies["flags"] & EXCESS == 0))
 
 
 def extent(batch: Batch, model: Model) -> tuple[float, float]:
-    """The batch has nothing `within` a span that lies outside these times, redated or not."""
-    both = batch.receptions, redated(batch, model).receptions
-    heard = (each["server_time"] - each["lag_s"] for each in both)
-    times = np.concatenate([*heard, batch.uptimes["through"]])
-    is_undated = any(_are_undated(each).any() for each in both)
-    return -np.inf if is_undated else times.min(initial=np.inf), times.max(initial=-np.inf)
+    """The batch has nothing that was `sent_in` a span that lies outside these times."""
+    copies = _redated(batch.receptions, model)
+    times = np.append(_heard(copies), batch.uptimes["through"])
+    earliest = -np.inf if _are_undated(copies).any() else times.min(initial=np.inf)
+    return earliest, times.max(initial=-np.inf)
 
 
 def in_order_of_sending(parts: Sequence[Array]) -> Array:
-    """The copies `within` a span, sorted by when they would have come.
+    """The copies `sent_in` a span, sorted by when they would have come.
 
     An aircraft's rows are the same whichever others are given, so that it replays alone.
     """
@@ -70,6 +60,15 @@ def ticks(ordered: Batch, since: int, until: int) -> Iterator[tuple[float, Batch
     for tick, now in enumerate(times[1:].tolist()):
         receptions = ordered.receptions[heard[tick] : heard[tick + 1]]
         yield now, Batch(receptions, told_between(ordered.uptimes, times[tick], now))
+
+
+def _redated(copies: Array, model: Model) -> Array:
+    redate_all(copies := join([copies]), model.radios)
+    return copies
+
+
+def _heard(copies: Array) -> Array:
+    return np.asarray(copies["server_time"] - copies["lag_s"])
 
 
 def _are_undated(receptions: Array) -> Array:

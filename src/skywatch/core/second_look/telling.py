@@ -15,6 +15,13 @@ from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.second_look.case import Ending, Episode, clean_seconds
 
 _CONVICTED = (pc.field("verdict") == "suspect") & pc.field("incident").is_valid()
+_SPARSE = pc.bit_wise_and(pc.field("seq"), 15) == 0
+
+
+def bearing_on(issued: pa.Table, until: float) -> pa.Table:
+    """Of the verdicts from long after a look, a few show well enough how its episodes ended."""
+    is_near = (pc.field("time") < until + 2 * UNHEARD_S) | (pc.field("time_basis") == "arrived")
+    return issued.drop_columns("receptions").filter(is_near | _SPARSE)
 
 
 def is_news(episode: Episode, issued: pa.Table) -> bool:

@@ -52,6 +52,7 @@ class Query(NamedTuple):
     other_frames: bool = False  # with "both"
     lists: bool = True  # verdicts come with their `receptions`
     keep: Callable[[pa.Table], Array] | None = None  # of verdicts, before their text is made
+    receivers: frozenset[int] | None = None  # others' receptions may be left out
 
     def tables_of(self, part: Part) -> Iterable[str]:
         times = part.times_of_all if self.other_frames else part.times
@@ -241,7 +242,7 @@ class Archive:
                 return Contents(
                     verdicts=decode_verdicts(each, query.aircraft, query.lists, query.keep)
                 )
-            return decode_part(each, query.aircraft)
+            return decode_part(each, query.aircraft, query.receivers, query.wanted != "receptions")
 
         async def jobs() -> AsyncGenerator[Awaitable[Contents], None]:
             for each in fetched:

@@ -85,14 +85,18 @@ class Past:
             return False
 
     def batches(
-        self, first: int, last: int, aircraft: Aircraft = None
+        self,
+        first: int,
+        last: int,
+        aircraft: Aircraft = None,
+        receivers: frozenset[int] | None = None,
     ) -> AsyncGenerator[Batch, None]:
-        """A reception log's entries."""
+        """A reception log's entries. Other receivers' receptions may be left out."""
         keep = None if aircraft is None else among(aircraft)
         return self._read(
             first,
             last,
-            Query("receptions", aircraft=aircraft),
+            Query("receptions", aircraft=aircraft, receivers=receivers),
             lambda entry: decode_aircraft(entry.data, keep),
             lambda opened, numbers: map(opened.batch, self._rows(opened, numbers)),
         )

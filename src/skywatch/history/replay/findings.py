@@ -3,14 +3,16 @@
 from collections.abc import AsyncIterator, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from skywatch.cluster.logs import Shard, reception_log
 from skywatch.core.engine.sharding import shard_of
 from skywatch.core.intake.records import Batch
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.core.second_look.case import decode_case, hear, timeless
+from skywatch.core.second_look.district import District
 from skywatch.core.second_look.listened import Listened
-from skywatch.core.second_look.reordering import in_order_of_sending, redated, within
+from skywatch.core.second_look.reordering import in_order_of_sending, sent_in
 from skywatch.formats.alerts import Alert
 from skywatch.formats.tick import Finding
 from skywatch.history.archive.afterwards import Openings
@@ -37,22 +39,25 @@ async def findings_naming(
             end = await log.first_issued(np.nextafter(alert.issued, np.inf))
             async for _, progress, _ in log.summaries(first, end - 1):
                 ours = progress.engine == ENGINE_VERSION and not progress.successors
-                for finding in progress.report.findings if progress.report and ours else []:
+                findings = progress.report.findings if progress.report and ours else []
+                for finding in findings:
                     if finding.alert.verdict_id == alert.verdict_id:
-                        yield alert.incident, finding
+                        yield alert.incident, replace(finding, case=findings[0].case)
 
 
 async def is_found_again(history: History, finding: Finding) -> bool:
     """Whether the stored receptions and model give the same alert, in every field."""
-    case, aircraft = decode_case(finding.case), frozenset([int(finding.alert.aircraft, 16)])
+    case, aircraft = decode_case(finding.case), int(finding.alert.aircraft, 16)
     start, copies = timeless(await Models(history).at(finding.calibration)), []
     listened = Listened(case.since, case.until)
     for ingest, (first, last) in finding.entries.items():
         log = await history.log(reception_log(ingest))
-        async for batch in log.batches(first, last, aircraft):
-            copies.append(within(redated(batch, start), case.since, case.until).receptions)
+        async for batch in log.batches(first, last, frozenset([aircraft])):
+            own = batch.receptions.compress(np.isin(batch.receptions["receiver"], case.network))
+            copies.append(sent_in(own, start, case.since, case.until))
             listened.add(batch.uptimes)
-    episodes = hear(case, Batch(in_order_of_sending(copies), listened.spans()), start)
-    alert = finding.alert
+    district, alert = District(start, case.network), finding.alert
+    ordered = district.own(Batch(in_order_of_sending(copies), listened.spans()))
+    episodes = hear(case.against([aircraft]), ordered, district)[aircraft].episodes
     given = alert.verdict_id, alert.time, alert.ending, alert.clean_s  # by the issued verdicts
     return any(each.alert(*given) == alert for each in episodes)

@@ -42,12 +42,13 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True):
     successors: int
     overdue: bool = False  # some place lacks messages
     lacking: list[bytes] = []  # which, as runs of squares. An earlier release does not say.
+    unlooked: bytes = b""
 
     @classmethod
     def of(cls, progress: Progress) -> Self:
         lacking = [lack.places for lack in progress.lacking]
         head = progress.now, progress.issued, progress.partial, progress.successors
-        return cls(*head, bool(lacking), lacking)
+        return cls(*head, bool(lacking), lacking, progress.unlooked)
 
 
 UNKNOWN: Final = Watermark(0.0, 0.0, False, 0)

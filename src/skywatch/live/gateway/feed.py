@@ -231,8 +231,9 @@ class Feed:
         sent = sent or (ring.newest.watermark if ring.newest else UNKNOWN for ring in self.rings)
         own = self._node.registry.all_operators.get(operator) if operator else None
         place = self._places.of(own) if own else EVERYWHERE
-        through, delayed, partial = heard(sent, place, self.now() + late_s)
-        return Heard(through, delayed or self.stalled(), partial or self.absentees.may_hold_input())
+        through, delayed, partial, unlooked = heard(sent, place, self.now() + late_s)
+        partial = partial or self.absentees.may_hold_input()
+        return Heard(through, delayed or self.stalled(), partial, unlooked)
 
     def _neighbours(self) -> int:
         """The gateways of this data centre."""

@@ -69,8 +69,9 @@ class Gateway:
         return behind_s > (_JOBS_STALL_S if job else _ALERTS_STALL_S)
 
     def alerts_delayed(self, operator: str | None = None) -> bool:
-        """An alert is made with its verdict, so it may be held up whenever that may."""
-        return self.alerts_stalled() or self.feed.heard(operator).delayed
+        """An alert is made with its verdict or by a second look, so it waits for either."""
+        heard = self.feed.heard(operator)
+        return self.alerts_stalled() or heard.delayed or heard.unlooked
 
     def cut_off(self) -> bool:
         """Whether storage is out of reach. Ticks must have stopped too, or it may just be busy."""

@@ -27,21 +27,23 @@ _overlap = functools.lru_cache(maxsize=4096)(squares.overlap)
 
 
 class Heard(NamedTuple):
-    """The last two are as in a status."""
+    """`delayed` and `partial` are as in a status."""
 
     through: float  # the slowest shard's watermark, or 0 if that is unknown
     delayed: bool
     partial: bool
+    unlooked: bool = False  # a second look is overdue there, which holds up only alerts
 
 
 def heard(shards: Iterable[Watermark], place: bytes, time: float) -> Heard:
     """Takes each shard's newest watermark at that time, and the runs of the place's squares."""
-    through, lacks, partial = math.inf, False, False
+    through, lacks, partial, unlooked = math.inf, False, False, False
     for each in shards:
         through, partial = min(through, each.now), partial or each.partial
+        unlooked = unlooked or (bool(each.unlooked) and _overlap(each.unlooked, place))
         if each.overdue and not lacks:
             lacks = any(_overlap(runs, place) for runs in each.lacking or [squares.EVERYWHERE])
-    return Heard(through, lacks or abs(time - through) > DELAYED_S, partial)
+    return Heard(through, lacks or abs(time - through) > DELAYED_S, partial, unlooked)
 
 
 class Unheard(msgspec.Struct):

@@ -1,7 +1,7 @@
 """The learner node. The one on duty writes the cells log, which any other would start from.
 
 Learners share out a large network's regions as calibrators do. No verdict waits for them, and they
-have the lowest priority, so the one on duty also takes the second looks.
+have the lowest priority, so each also takes its regions' second looks.
 """
 
 import asyncio
@@ -115,11 +115,17 @@ class _Office:
         self._models = Models(self._node.store, judges=False, learns=True)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(follow(self._node, self._models))
+            tasks.create_task(take_looks(self._node, self._holds))
             await keep_running(self.pool.posts, self._attend)
 
     def _division(self) -> Division | None:
         saved = getattr(self._models, "current", None)
         return saved and division_in_force(saved.model.sites)
+
+    def _holds(self, receivers: Array) -> Array:
+        """Which of them are at home in this node's regions."""
+        homes = division.homes if (division := self._division()) else np.zeros(1)
+        return np.isin(homes.take(receivers, mode="clip"), [it.region for it in self.pool.posts()])
 
     async def _attend(self, post: Post) -> None:
         parts = asyncio.Queue[Part]()
@@ -182,7 +188,6 @@ class _Tenure:
             seed = await asyncio.to_thread(seed_model, self._node, self._node.registry.sites())
             await self._publish(seed.sites, seed.cells, 0.0)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(take_looks(self._node))
             tasks.create_task(self._tray.receive())
             tasks.create_task(self._watch_registry())
             sites, cells = read_cells(self._last)

@@ -28,6 +28,7 @@ from skywatch.formats.checkpoint import Checkpoint, decode_checkpoint
 from skywatch.formats.tick import Bookmark, Lack, Progress, Report, SavedTick, encode_tick
 from skywatch.history.models.parts import Models
 from skywatch.live.delivery.routing import Routing
+from skywatch.live.scoring import desk
 from skywatch.live.scoring.agreement import agree, everyone
 from skywatch.live.scoring.inputs import Inputs
 from skywatch.live.scoring.pacer import BEHIND_S, Slice, TickInput
@@ -135,6 +136,8 @@ class ShardState:
             lent_until=lent_until,
             lacks=lacks if edition.in_force >= 4 else [],
             restamps=early_sweeps(receptions, radios, issued, last.restamps, is_behind),
+            unlooked=desk.unlooked(self.engine, due.now, self.models.current.model.sites),
+            missed=desk.missed(self.engine, due.now, last.missed),
         )
 
     async def decide(

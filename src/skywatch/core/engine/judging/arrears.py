@@ -4,10 +4,11 @@
 | --- | --- |
 | gathers | copies of it come too late to be evidence, from two or more hearers |
 | is owed | they have stopped coming, and the aircraft had neither fine verdicts nor a crowd |
-| is done with | looks have covered it, or it has waited for a day |
+| is done with | looks have covered it, or it was sent two days ago, and is then *missed* |
 
-One stalled feed is no worse than one missing receiver, so it costs no look. Nor do many, while a
-*crowd* of others was prompt: if those gave no fine verdict, more copies would give none either.
+A copy from a time for which its receiver's copies had all been delivered is a second one, and no
+news. One stalled feed is no worse than one missing receiver, so it costs no look. Nor do many,
+while a *crowd* of others was prompt: if those gave no fine verdict, more copies would give none.
 Unless they have clocks that the crowd lacks. So a crowd that is short of usable clocks stands in
 for only one late hearer that has one, and for none once the aircraft has had a crowd with clocks.
 """
@@ -18,8 +19,9 @@ from typing import Final
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
-from skywatch.core.engine.judging.context import Work
+from skywatch.core.engine.judging.context import Tick, Work
 from skywatch.core.engine.judging.jumps import GLITCH_S
+from skywatch.core.engine.judging.listening import Span
 from skywatch.core.engine.judging.records import Aircraft, Arrears, Sky
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import Entry
@@ -27,10 +29,10 @@ from skywatch.core.engine.sequencing.records import NONE, Message
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY
 
-OLDEST_S: Final = 86_400.0
-"""No look is owed for what was sent longer ago. No flight lasts so long."""
-LAPSES_S: Final = 86_400.0
+OLDEST_S: Final = 2 * 86_400.0
+"""No look is owed for what was sent longer ago, and no finding is taken."""
 
+_MISSED_AT_ONCE_S: Final = 3600.0
 _QUIET_S: Final = 4.0  # after the last late copy; by then its neighbours have their verdicts
 _GATHERS_S: Final = 30.0  # at most, since a choked feed never stops being late
 _AWAITS_OTHERS_S: Final = 10.0  # at most, so that one look serves all the aircraft of a stall
@@ -41,9 +43,11 @@ _FIRST_SEQS: Final = 3  # the messages of one `GLITCH_S`
 
 
 @kernel
-def note(fleet: Rows[Aircraft], receptions: Array, slots: Array, clocks: Array, now: float) -> bool:
-    """Take in a tick's copies. Returns whether any span has grown."""
-    grown = False
+def note(
+    fleet: Rows[Aircraft], receptions: Array, slots: Array, delivered: Rows[Span], tick: Tick
+) -> bool:
+    """Take in a tick's copies, given the spans from before it. Returns whether any have grown."""
+    grown, now = False, tick.now
     for row, copy in enumerate(receptions):
         # An ingest node that was cut off from storage hands over copies that came promptly.
         late = copy.flags & BACKLOG or now - copy.server_time > LIVE_S
@@ -51,6 +55,10 @@ def note(fleet: Rows[Aircraft], receptions: Array, slots: Array, clocks: Array, 
             continue
         arrears, until = fleet[slots[row]].arrears, copy.server_time - copy.lag_s
         since = until - _UNDATED_AGE_S * (copy.flags & (BACKLOG | CLOCKED) == BACKLOG)
+        if copy.receiver < len(delivered):
+            span = delivered[copy.receiver]
+            if span.since < since and until < span.through:
+                continue
         # A backlog runs up to its feed's return, so a copy from before another's end overlaps it.
         # Undated ones count only if they come together, as they do after a common fault.
         if copy.receiver != arrears.receiver and until < arrears.returned + GLITCH_S:
@@ -58,7 +66,7 @@ def note(fleet: Rows[Aircraft], receptions: Array, slots: Array, clocks: Array, 
                 arrears.began, arrears.since, arrears.until = now, since, until
             arrears.since, arrears.until = min(arrears.since, since), max(arrears.until, until)
             arrears.grew, grown = now, True
-        if not arrears.had_timed_crowd and clocks[copy.receiver].island:
+        if not arrears.had_timed_crowd and tick.clocks[copy.receiver].island:
             if arrears.late_clock and arrears.late_clock != copy.receiver + 1:
                 arrears.crowded_since = max(arrears.crowded_since, until)
             else:
@@ -87,15 +95,18 @@ def note_crowd(arrears: Arrears, message: Message, copies: Rows[Copy], clocks: A
 
 
 @kernel
-def advance(sky: Sky, now: float, work: Work) -> tuple[float, float]:
-    """Move every span on. Returns when to do so next, and from when a look is worth taking."""
+def advance(sky: Sky, now: float, work: Work, missed: Array) -> tuple[float, float]:
+    """Move every span on. Returns when to do so next, and from when a look is worth taking.
+
+    It widens the two ends of `missed` to what it gives up.
+    """
     due = owed_at = math.inf
     gathering = False
     for slot, aircraft in enumerate(sky.aircraft):
         arrears = aircraft.arrears
         if sky.addresses[slot] == NONE:
             continue
-        if arrears.owed_since >= arrears.owed_until or arrears.owed_at + LAPSES_S <= now:
+        if arrears.owed_since >= arrears.owed_until:
             arrears.owed_at = 0.0
         if arrears.began and not arrears.owed_at:
             ends = min(arrears.grew + _QUIET_S, arrears.began + _GATHERS_S)
@@ -103,15 +114,20 @@ def advance(sky: Sky, now: float, work: Work) -> tuple[float, float]:
                 _owe_unchecked(sky, aircraft, now, work)
             else:
                 due, gathering = min(due, ends), True
+        if arrears.owed_at and arrears.owed_since + OLDEST_S <= now:
+            until = min(arrears.owed_until, now - OLDEST_S + _MISSED_AT_ONCE_S)
+            missed[0], missed[1] = min(missed[0], arrears.owed_since), max(missed[1], until)
+            arrears.owed_since, due = until, now
+            arrears.owed_at *= until < arrears.owed_until
         if arrears.owed_at:
-            due, owed_at = min(due, arrears.owed_at + LAPSES_S), min(owed_at, arrears.owed_at)
+            due, owed_at = min(due, arrears.owed_since + OLDEST_S), min(owed_at, arrears.owed_at)
     return due, owed_at + _AWAITS_OTHERS_S * gathering
 
 
 @inner
 def _owe_unchecked(sky: Sky, aircraft: Aircraft, now: float, work: Work) -> None:
     """Of the gathered span, from the first gap between checked messages that could hide a spoof."""
-    arrears, since = aircraft.arrears, max(aircraft.arrears.since, now - OLDEST_S)
+    arrears, since = aircraft.arrears, aircraft.arrears.since
     if not (arrears.crowded_since or aircraft.late_verdicts):  # no copy is from before its crowd
         since = max(since, arrears.crowded_until)
     first = chains.read_numbered(sky.pages, aircraft, since, arrears.until, work)

@@ -79,7 +79,11 @@ class Unlinked(NamedTuple):
 
 
 def unlink(
-    table: pa.Table, verdicts: pa.Table, aircraft: Aircraft, sent: tuple[float, float] | None = None
+    table: pa.Table,
+    verdicts: pa.Table,
+    aircraft: Aircraft,
+    sent: tuple[float, float] | None = None,
+    receivers: frozenset[int] | None = None,
 ) -> Unlinked:
     """The receptions that point at these verdicts, and those of these aircraft that point at none.
 
@@ -92,6 +96,8 @@ def unlink(
     kept, frames = owners >= 0, owners.copy()
     kept[own_rows] = True if aircraft is None else among(aircraft)(own_heads)
     frames[own_rows] = len(verdicts) + np.arange(len(own_rows))
+    if receivers is not None:
+        kept &= among(receivers)(table["receiver_row"].to_numpy())
     if sent:
         times = table["server_time"].to_numpy() - table["lag_s"].to_numpy()
         kept &= (times >= sent[0]) & (times < sent[1])

@@ -77,8 +77,16 @@ def encode_part(
     return msgspec.structs.replace(part, files=files, times=times, times_have_others=True), data
 
 
-def decode_part(fetched: Fetched, aircraft: Aircraft = None) -> Contents:
-    """Only these aircraft's records. Receptions and verdicts must be fetched together."""
+def decode_part(
+    fetched: Fetched,
+    aircraft: Aircraft = None,
+    receivers: frozenset[int] | None = None,
+    judged: bool = True,
+) -> Contents:
+    """Only these aircraft's records. Receptions and verdicts must be fetched together.
+
+    Other receivers' receptions may be left out, and so may the verdicts unless it is `judged`.
+    """
     part, files = fetched
     if is_first_format(part):
         return archive_parts.decode(
@@ -87,10 +95,10 @@ def decode_part(fetched: Fetched, aircraft: Aircraft = None) -> Contents:
     tables = {name: table_of(data) for name, data in files.items() if name not in _LINKED}
     contents = Contents(rows_of(tables.pop("entries")) if "entries" in tables else ())
     if files.keys() & _LINKED:
-        verdicts = stored_verdicts(files, aircraft)
-        unlinked = unlink(stored_receptions(files), verdicts, aircraft)
+        verdicts = stored_verdicts(files, aircraft, None if judged else ["frame", "message"])
+        unlinked = unlink(stored_receptions(files), verdicts, aircraft, receivers=receivers)
         order = np.argsort(unlinked.receptions["id"], kind="stable")
-        verdicts = _finished(with_lists(verdicts, unlinked))
+        verdicts = _finished(with_lists(verdicts, unlinked)) if judged else None
         contents = contents._replace(receptions=unlinked.receptions.take(order), verdicts=verdicts)
     for name in ("squitters", "unplaced", "tracks"):
         if aircraft is not None and (table := tables.get(name)):
