@@ -96,13 +96,14 @@ def test_second_copies_of_any_age_are_owed_none_if_the_first_were_all_delivered(
         since = T0 + 45 * (told == "but for that time")
         is_told = now > since and (told != "with the backlog" or now > T0 + 380)
         uptimes = [(since, now - 0.1, receiver) for receiver in range(3)] * (told != "never")
-        batch = batch._replace(uptimes=np.array(uptimes * is_told, UPTIME))
+        batch = batch._replace(uptimes=np.array(uptimes if is_told else [], UPTIME))
         engine.tick(batch, stage.model, now, now)
     assert bool(len(engine.owed_looks())) == is_owed
 
 
 def test_a_look_that_nobody_takes_is_told_as_overdue_there_and_then_as_missed():
-    stage, engine, missed, told = hold(Stage().fly(0, 40), 40, 60, 70), Engine(), None, []
+    stage, engine = hold(Stage().fly(0, 40).fly(60, 70), 40, 60, 70), Engine()
+    missed, told = None, []
     for now, batch in stage.batches():
         engine.tick(batch, stage.model, now, now)
     here, far = squares.squares_at(np.array([50.0, 40.0]), np.array([8.0, 8.0]))

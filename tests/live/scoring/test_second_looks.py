@@ -16,13 +16,15 @@ from skywatch.cluster.config import Config, Role
 from skywatch.core.engine.backlogs import OWED
 from skywatch.core.intake.intake import Intake
 from skywatch.core.intake.records import TICK_S
-from skywatch.core.second_look import planning
+from skywatch.core.learning.regions import division
+from skywatch.core.second_look import look, planning
 from skywatch.history.archive.past import History
 from skywatch.history.replay.choosing import find_all
 from skywatch.history.replay.findings import findings_naming, is_found_again
 from skywatch.history.replay.running import replay
 from skywatch.live.delivery import node as dispatcher
 from skywatch.live.learning import looker
+from skywatch.live.scoring.desk import OVERDUE_S
 from skywatch.testbed.simulator.scenario import Attack, Jamming, Spoof
 from skywatch.testbed.simulator.simulation import START, Simulation
 from tests.live.delivery.hosts import InProcess
@@ -123,6 +125,53 @@ def test_a_look_that_has_waited_reads_little_of_what_was_recorded_meanwhile(monk
     simulate(scenario, 0)
 
 
+def test_a_look_that_is_overdue_shows_in_the_ticks_and_in_status_until_it_is_taken(monkeypatch):
+    async def scenario(world):
+        put_off_looks(monkeypatch, BACK_S + OVERDUE_S + 45)
+        cluster = await with_its_log_passed_over(world)
+
+        def signs():
+            alarms = [*cluster.views[cluster.active("learner")].alarms.values()]
+            return bool(cluster.ticks()[-1].progress.unlooked), ["held up" in it for it in alarms]
+
+        await asyncio.sleep(OVERDUE_S)
+        assert signs() == (False, [])
+        await asyncio.sleep(44)  # an idle shard seldom commits
+        assert signs() == (True, [True])
+        await check_each_spoof_has_one_incident_that_replays(cluster)
+        await asyncio.sleep(40)
+        assert signs() == (False, [])
+
+    simulate(scenario, 0)
+
+
+@pytest.mark.parametrize("one_dies", [False, True])
+def test_the_learners_of_a_large_network_share_the_looks(one_dies, monkeypatch):
+    monkeypatch.setattr(division, "MOST_RECEIVERS", 10)
+    monkeypatch.setattr(division, "GUESTS_WITHIN_KM", 70)
+    take, taken, dying = looker.take, {}, asyncio.Event()
+
+    def noted(look, logged, model):
+        taken.setdefault(logged._node.name, set()).update(look.aircraft)
+        dying.set()
+        return take(look, logged, model)
+
+    async def scenario(world):
+        cluster = await with_its_log_passed_over(world)
+        await dying.wait()
+        if one_dies:
+            (victim := cluster.nodes[next(iter(taken))]).kill()
+            await asyncio.sleep(25)
+            assert len([c for t in cluster.all_ticks() for c in t.outcome.incidents]) >= 4
+            victim.revive()
+        await check_each_spoof_has_one_incident_that_replays(cluster)
+
+    monkeypatch.setattr(looker, "take", noted)
+    simulate(scenario, 0)
+    first, second = taken.values()
+    assert first and second and bool(first & second) == one_dies
+
+
 @pytest.mark.parametrize("victims", ["writers", "scorers", "learner", "reshard"])
 def test_a_failure_between_two_findings_loses_and_repeats_none(victims, monkeypatch):
     async def scenario(world):
@@ -130,8 +179,10 @@ def test_a_failure_between_two_findings_loses_and_repeats_none(victims, monkeypa
 
         async def report_and_tell(*args):
             await report(*args)
-            reported.set()
+            if args[-1].findings:
+                reported.set()
 
+        monkeypatch.setattr(look, "MOST_ACCUSED", 1)
         monkeypatch.setattr(looker, "_report", report_and_tell)
         cluster = await with_its_log_passed_over(world)
         await reported.wait()
@@ -145,6 +196,9 @@ def test_a_failure_between_two_findings_loses_and_repeats_none(victims, monkeypa
             cluster.nodes[name].kill()
         if victims == "reshard":
             cluster.reshard(3)
+            for name, view in cluster.views.items():
+                if name.startswith("learner"):
+                    view.config = msgspec.structs.replace(view.config, layout=cluster.layout)
         await asyncio.sleep(15)
         for name in names:
             cluster.nodes[name].revive()
