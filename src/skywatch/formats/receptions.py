@@ -148,10 +148,11 @@ def decode_batch(payload: bytes, shard: int = 0, shards: int = 1) -> Batch:
     return _shard(stored, shard, shards)._replace(uptimes=_uptimes(stored))
 
 
-def decode_aircraft(payload: bytes, keep: Callable[[Array], Array] | None) -> Batch:
-    """The records of the addresses that `keep` picks, or of all, in the order of their ids."""
+def decode_aircraft(payload: bytes, keep: Callable[[Array], Array], addresses: Array) -> Batch:
+    """The records of these addresses, which `keep` picks, in the order of their ids."""
     stored = _open(payload)
-    batch = joined(each.only(keep) if keep else each for each in map(_expand, stored.parts))
+    shards = np.flatnonzero(np.bincount(shard_of(addresses, len(stored.parts))))
+    batch = joined(_expand(stored.parts[shard]).only(keep) for shard in shards.tolist())
     return _by_id(batch._replace(uptimes=_uptimes(stored)))
 
 
@@ -174,7 +175,7 @@ def _shard(stored: _Stored | _FirstStored, shard: int, shards: int) -> Batch:
     if len(stored.parts) == shards:
         return _expand(stored.parts[shard])
     batch = joined(map(_expand, stored.parts))
-    return _by_id(batch.only(lambda addresses: shard_of(addresses, shards) == shard))
+    return _by_id(batch.only(lambda own: shard_of(own, shards) == shard) if shards > 1 else batch)
 
 
 def _by_shard(records: Array, shards: int) -> list[Array]:

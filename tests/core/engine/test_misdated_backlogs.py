@@ -42,7 +42,7 @@ def test_a_spoof_beside_a_misdated_backlog_opens_an_incident_that_replays(monkey
     hold(stage, 35, 50, 102, ASIDE, by=EVERYONE).run()
     assert stage.incidents[0].spoofed_until > T0 + 45
     case, *rest = hearings.call_args.args
-    (episode,) = hear(decode_case(encode_case(case)), *rest)
+    ((_, (episode,)),) = hear(decode_case(encode_case(case)), *rest).values()
     assert episode.until == stage.incidents[0].spoofed_until
 
 

@@ -18,6 +18,7 @@ import numpy as np
 
 from skywatch.cluster.logs import Shard
 from skywatch.cluster.registry import Change, Receiver, Registry, pack_region
+from skywatch.core.engine.engine import Engine
 from skywatch.core.engine.sequencing.ordering import LONGEST_HOLD_S
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, RECEPTION, empty_batch
@@ -199,7 +200,10 @@ class World:
         progress = Progress(START, START, {}, 1, Bookmark(0, 0))
         current = Saved(1, 0, Model.blank(make_sites([], [], [], [])))
         shard = SimpleNamespace(
-            models=SimpleNamespace(current=current), bookmark=None, has_lent_log=False
+            models=SimpleNamespace(current=current),
+            bookmark=None,
+            has_lent_log=False,
+            engine=Engine(),
         )
         boxes = (
             [(w, self.lat), (w + 4, self.lat), (w + 4, self.lat + 4), (w, self.lat + 4)]

@@ -15,7 +15,7 @@ from skywatch.cluster.config import Config
 from skywatch.cluster.registry import Registry
 from skywatch.core.engine.outcome import VERDICT, Outcome, with_verdicts
 from skywatch.core.intake.records import Batch
-from skywatch.formats.receptions import decode_aircraft
+from skywatch.formats.receptions import decode_aircraft, decode_batch
 from skywatch.formats.tick import Progress, decode_tick, decode_without_verdicts
 from skywatch.history.archive.opening import Archive, Opened, Query
 from skywatch.history.archive.selection import ALWAYS, Period
@@ -92,12 +92,12 @@ class Past:
         receivers: frozenset[int] | None = None,
     ) -> AsyncGenerator[Batch, None]:
         """A reception log's entries. Other receivers' receptions may be left out."""
-        keep = None if aircraft is None else among(aircraft)
+        own = None if aircraft is None else (among(aircraft), np.array([*aircraft], np.uint32))
         return self._read(
             first,
             last,
             Query("receptions", aircraft=aircraft, receivers=receivers),
-            lambda entry: decode_aircraft(entry.data, keep),
+            lambda entry: decode_aircraft(entry.data, *own) if own else decode_batch(entry.data),
             lambda opened, numbers: map(opened.batch, self._rows(opened, numbers)),
         )
 
