@@ -15,7 +15,7 @@ from skywatch.cluster import joining
 from skywatch.cluster.registry import Change, Registry
 from skywatch.core.engine.judging.timing.ranges import altitude_m
 from skywatch.core.learning.auditions import WRONG_HEIGHT_M, Auditions, Finding, hear
-from skywatch.core.learning.figures import Recollection
+from skywatch.core.learning.figures import Figures, Recollection
 from skywatch.core.model.clocks import ClockState
 from skywatch.core.model.model import Model
 from skywatch.live.learning.enquiry import SUBJECT, Dossier
@@ -53,8 +53,6 @@ class Desk:
                 own = [each for each in [first, *inbox.drain()] if self._is_own(int(each.data))]
                 for message in own[-_ANSWERED_AT_ONCE:]:
                     dossier = await asyncio.to_thread(self._dossier, int(message.data))
-                    helped = self.recollection.lately_helped(int(message.data), self._node.now())
-                    dossier = msgspec.structs.replace(dossier, lately_helped=helped)
                     await bus.publish(message.reply, msgspec.msgpack.encode(dossier))
                 await asyncio.sleep(_RESTS * min(time.monotonic() - began, 0.2))
 
@@ -72,8 +70,17 @@ class Desk:
         return Post(division.drawing, home) in self._pool.posts()
 
     def _dossier(self, row: int) -> Dossier:
-        model = self._model()
-        figures, clock = self.recollection.of(row, model), model.clocks[row]
+        model, registry = self._model(), self._node.registry
+        ids = model.sites.ids  # rows from before its owner's key may have been somebody else's
+        earlier = [
+            n for n in range(registry.keyed_rows.get(ids[row], row), row) if ids[n] == ids[row]
+        ]
+        helped = self.recollection.lately_helped(row, self._node.now(), earlier)
+        found = self._findings(row, model, self.recollection.of(row, model, earlier))
+        return msgspec.structs.replace(found, lately_helped=helped)
+
+    def _findings(self, row: int, model: Model, figures: Figures) -> Dossier:
+        clock = model.clocks[row]
         if row in self._auditions.rows:
             recent = self._auditions.recent(self._node.now())
             return Dossier(*figures, *hear(recent, row, model.sites.places[row]))
