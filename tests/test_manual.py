@@ -27,6 +27,13 @@ def test_links_lead_somewhere(page):
     assert not broken
 
 
+def test_the_known_issues_are_the_open_bugs():
+    index = (ROOT / "journal/bugs/README.md").read_text().split("\n## ")[1]
+    known = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    linked = re.findall(r"\(journal/bugs/([a-z\d-]+)\.md\)", known)
+    assert index.startswith("Open") and sorted(linked) == sorted(re.findall(r"- \[(.*?)\]", index))
+
+
 def test_the_commands_and_options_that_are_shown_exist():
     context, unknown = click.Context(main), []
     for page in PAGES:

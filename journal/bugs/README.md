@@ -8,7 +8,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
 - [cold-drag-is-clean](cold-drag-is-clean.md): In a regional drag at a cold start, some aircraft are `clean` beyond their resolution
 - [counters-slow-alike](counters-slow-alike.md): Counters that are all 2% slow pass for a growing queue
-- [coverage-drops-incident](coverage-drops-incident.md): `export coverage` drops `--incident` beside `--area-event`
 - [dragged-teacher-convicts](dragged-teacher-convicts.md): At a cold start, a dragged aircraft teaches the clocks, which then convict an honest one
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
@@ -31,21 +30,14 @@ One file for each: how it showed, its cause, and what was tried.
 - [manoeuvres-open-jamming](manoeuvres-open-jamming.md): Trainers that mask their own antennas open events of jamming
 - [mixed-faults-remain](mixed-faults-remain.md): Worlds of mixed faults still break a promise now and then
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
-- [notam-mangles-sector-names](notam-mangles-sector-names.md): A draft NOTAM drops letters from sectors' names
-- [notam-takes-state-from-two-letters](notam-takes-state-from-two-letters.md): A draft NOTAM names another state's FIR, or leaves out one of its own
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
 - [own-faults-prolong-event](own-faults-prolong-event.md): Aircraft's own faults keep a spoofer's event open
-- [pacific-region-inverted](pacific-region-inverted.md): A wide or tall region across the antimeridian was read as the rest of the world
 - [paused-guest-misdates](paused-guest-misdates.md): A pause of one virtual machine doubled verdicts, misdated them, and stopped every track
-- [prefix-fleet-gets-no-warnings](prefix-fleet-gets-no-warnings.md): A fleet of callsigns gets no warnings
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [radios-pause-alike](radios-pause-alike.md): Two busy radios that pause alike pass for two feeds in a queue
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [removal-awaits-lost-disk](removal-awaits-lost-disk.md): A disk that is lost just as a server is removed can leave the servers without a leader
-- [rescore-reads-the-past-wrongly](rescore-reads-the-past-wrongly.md): `rescore` reads the past with today's facts
-- [route-narrows-in-the-north](route-narrows-in-the-north.md): Routes and circles are too narrow in the north
-- [safe-blames-earlier-release](safe-blames-earlier-release.md): On one server, `machines safe` blames an earlier release
 - [second-look-trickles](second-look-trickles.md): A regional spoof that a backlog hid is alerted at a few aircraft a second
 - [second-looks-lapse](second-looks-lapse.md): A second look that waits for a day is never taken
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
@@ -104,6 +96,7 @@ For each, a test stages two worlds that give the same bytes.
 - [adsb-off-opens-jamming](adsb-off-opens-jamming.md): A formation that switched ADS-B off was announced as jamming
 - [after-ignored-with-cursor](after-ignored-with-cursor.md): `Client.alerts` ignored `after` when it had a cursor file
 - [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
+- [airspace-levels-passed-over](airspace-levels-passed-over.md): Sectors from public files were loaded with every level
 - [alerts-ok-while-behind](alerts-ok-while-behind.md): The alert stream said `: ok` while a scorer was far behind
 - [archive-read-gives-up](archive-read-gives-up.md): Commands gave up on archivers that were only slow
 - [area-events-misgroup](area-events-misgroup.md): Area events left out part of a small attack
@@ -115,6 +108,7 @@ For each, a test stages two worlds that give the same bytes.
 - [backlog-leap-convicts](backlog-leap-convicts.md): An honest aircraft that seemed to leap within a backlog got an incident
 - [backlog-meets-redial](backlog-meets-redial.md): After an outage, a fresh message was numbered before older ones
 - [backlog-misroutes-suspects](backlog-misroutes-suspects.md): In a tick that caught up, a suspect was not sent where its verdict put it
+- [backlog-names-nobody](backlog-names-nobody.md): An aircraft that was heard only in a backlog never had a callsign
 - [backlog-spell-misrouted](backlog-spell-misrouted.md): A jam in a backlog was listed for operators who were never sent its aircraft
 - [backlog-spoof-dropped](backlog-spoof-dropped.md): A spoof in a backlog got no alert if its aircraft had another episode
 - [backup-mixes-two-histories](backup-mixes-two-histories.md): After a folder was put back from a copy, `backup` kept the abandoned history
@@ -168,6 +162,7 @@ For each, a test stages two worlds that give the same bytes.
 - [console-never-loads-region](console-never-loads-region.md): The console never opened if its region took over 2.5 s to download
 - [copy-exports-the-original](copy-exports-the-original.md): A command for a copy of an `up` folder reached the running original
 - [copy-status-is-the-originals](copy-status-is-the-originals.md): `status` and `start` for a copied folder still reached the original
+- [coverage-drops-incident](coverage-drops-incident.md): `export coverage` dropped `--incident` beside `--area-event`
 - [coverage-gaps-wrong](coverage-gaps-wrong.md): Restarts forgot who was listening, and who was counted
 - [crash-amid-new-log-locks-gate](crash-amid-new-log-locks-gate.md): A crash of all machines while a log was being created left the gate shut
 - [creep-then-jump-outside-radius](creep-then-jump-outside-radius.md): A spoof that crept before it jumped had its true position outside the radius
@@ -291,6 +286,7 @@ For each, a test stages two worlds that give the same bytes.
 - [group-teaches-its-spoof](group-teaches-its-spoof.md): A close group taught its spoof to the clocks, and was then clean 150 km out
 - [growth-alerts-honest](growth-alerts-honest.md): A calibrator that was behind had honest aircraft alerted, and said nothing
 - [half-a-centre-never-rejoins](half-a-centre-never-rejoins.md): One of two machines in a data centre could not rejoin without the other
+- [hand-over-drops-notes](hand-over-drops-notes.md): Hand-over left notes out
 - [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
 - [healed-pause-loses](healed-pause-loses.md): A machine that was paused until it was healed lost all that its feeders sent meanwhile
 - [healed-return-closes-feeders](healed-return-closes-feeders.md): A healed machine's return closed its feeders' only connections
@@ -321,6 +317,7 @@ For each, a test stages two worlds that give the same bytes.
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
 - [interrupted-encrypt-goes-plain](interrupted-encrypt-goes-plain.md): If the first `backup --encrypt` was interrupted, the next run made a plain backup
 - [islands-slow-every-tick](islands-slow-every-tick.md): Regions of many polygons slowed every tick
+- [jam-begins-to-spoof-unpaged](jam-begins-to-spoof-unpaged.md): Nobody was paged when a jammer began to spoof
 - [jam-hides-lost-coverage](jam-hides-lost-coverage.md): Under a jam or a wide spoof, receivers that fell silent opened no gap
 - [jam-in-backlog-unlisted](jam-in-backlog-unlisted.md): A jam that was heard only in a backlog left no spell and no event
 - [jam-under-way-unseen](jam-under-way-unseen.md): A jam that was under way when listening began opened no event
@@ -384,6 +381,7 @@ For each, a test stages two worlds that give the same bytes.
 - [lost-wrong-or-missing](lost-wrong-or-missing.md): `lost` came for an aircraft that was heard, and late verdicts left out its incident
 - [low-claim-tracks-mirror-image](low-claim-tracks-mirror-image.md): A false low altitude put a track on its mirror image
 - [machines-outage-hides-spoof](machines-outage-hides-spoof.md): A spoof that came and went while two machines were down was never alerted
+- [made-up-aerodrome-codes](made-up-aerodrome-codes.md): NOTAMs and pages named aerodromes by made-up codes
 - [mark-covers-unseen-renewal](mark-covers-unseen-renewal.md): A mark on several incidents covered a renewal that nobody had seen
 - [mark-hides-new-spoof](mark-hides-new-spoof.md): A mark hid a new, far larger spoof of the same aircraft
 - [mark-hides-regrown-spoof](mark-hides-regrown-spoof.md): A mark hid a far larger spoof, if the incident had once been that large
@@ -428,6 +426,8 @@ For each, a test stages two worlds that give the same bytes.
 - [no-rule-when-alerts-stop](no-rule-when-alerts-stop.md): With both dispatchers hung, no Prometheus rule fired
 - [node-stays-out](node-stays-out.md): `partial` outlasted a removed machine, and a cut-off node stayed without feeders
 - [noise-restores-coverage](noise-restores-coverage.md): Noise from receivers with no antenna ended a gap as `restored`
+- [notam-mangles-sector-names](notam-mangles-sector-names.md): A draft NOTAM dropped letters from sectors' names
+- [notam-takes-state-from-two-letters](notam-takes-state-from-two-letters.md): A draft NOTAM named another state's FIR, or left out one of its own
 - [note-takes-over-mark](note-takes-over-mark.md): A note changed a mark, or silenced an alarm
 - [notes-overwrite-each-other](notes-overwrite-each-other.md): Two consoles' notes overwrote each other
 - [object-lock-bucket-refused](object-lock-bucket-refused.md): No upload could go to a bucket with Object Lock
@@ -455,11 +455,13 @@ For each, a test stages two worlds that give the same bytes.
 - [overlapping-backups-roll-back](overlapping-backups-roll-back.md): Of two backups to one store that overlapped, the older replaced the newer
 - [overload-convicts](overload-convicts.md): A machine that could not carry its load alerted honest aircraft
 - [overload-judges-twice](overload-judges-twice.md): In an overload, a message whose copies waited at two ingest nodes got two late verdicts
+- [pacific-region-inverted](pacific-region-inverted.md): A wide or tall region across the antimeridian was read as the rest of the world
 - [padded-callsign-evades-fleet](padded-callsign-evades-fleet.md): A callsign with a leading space was shown as FIN77, and was not in the fleet FIN
 - [padding-holds-up-alerts](padding-holds-up-alerts.md): Padding for proxies held up alerts on a thin line
 - [page-answers-for-dead-connection](page-answers-for-dead-connection.md): A dead connection answered for a working receiver
 - [page-never-resolved](page-never-resolved.md): An Alertmanager page outlived its incident by a day
 - [page-never-resolves](page-never-resolves.md): No page resolved if the cluster's clock led Alertmanager's
+- [pages-mislead](pages-mislead.md): The console's pages misled, or disagreed with one another
 - [parked-aircraft-open-jamming](parked-aircraft-open-jamming.md): Parked aircraft were tracked, and opened a jamming event
 - [parked-export-quadratic](parked-export-quadratic.md): `export` took time by the square of a parked transmitter's rows
 - [parted-echo-doubles](parted-echo-doubles.md): An echo that a freeze parted from its original was taken for a repeat
@@ -469,6 +471,7 @@ For each, a test stages two worlds that give the same bytes.
 - [period-drops-jammed-frames](period-drops-jammed-frames.md): A period left out the frames of jammed aircraft
 - [periods-export-twice](periods-export-twice.md): Exports of periods that meet had receptions twice
 - [portless-nodes-end-order](portless-nodes-end-order.md): Ingest nodes with no ports outvoted those with feeders
+- [prefix-fleet-gets-no-warnings](prefix-fleet-gets-no-warnings.md): A fleet of callsigns got no warnings
 - [prefix-fleet-misses-lost](prefix-fleet-misses-lost.md): After a stall of over a minute, a fleet of callsigns was not sent `lost`
 - [pressure-altitude-false-incidents](pressure-altitude-false-incidents.md): Warm air over a city opened incidents on honest aircraft
 - [priority-port-is-open](priority-port-is-open.md): The manual's first recipe for tar1090 opened an input with no login
@@ -502,6 +505,7 @@ For each, a test stages two worlds that give the same bytes.
 - [remove-closes-last-feed](remove-closes-last-feed.md): A removal and one dead machine left no address that took feeders
 - [remove-drops-backlog](remove-drops-backlog.md): `machines remove` threw away the backlog that the machine held
 - [remove-drops-unnamed-backlog](remove-drops-unnamed-backlog.md): `machines remove` dropped the backlog of a machine that was stopped last
+- [removed-address-keeps-firing](removed-address-keeps-firing.md): After `webhooks remove`, an Alertmanager's pages fired for a day
 - [repeat-gains-a-counter](repeat-gains-a-counter.md): A repeat got no verdict if its receiver had had no counter the first time
 - [repeated-glitch-convicted](repeated-glitch-convicted.md): A bad fix of under a second opened an incident if it came every few seconds
 - [repeats-lost-on-paused-node](repeats-lost-on-paused-node.md): Repeats that only a paused node heard got no verdicts
@@ -513,8 +517,10 @@ For each, a test stages two worlds that give the same bytes.
 - [report-disagrees](report-disagrees.md): A report disagreed with its own rows and with its event's page
 - [report-gives-old-level](report-gives-old-level.md): A report gave a flight's level from before the jam
 - [rerouted-feeds-hide-jump](rerouted-feeds-hide-jump.md): With no counters, feeds that had caught up hid a jump
+- [rescore-reads-the-past-wrongly](rescore-reads-the-past-wrongly.md): `rescore` read the past with today's facts
 - [resent-second-takes-second-seq](resent-second-takes-second-seq.md): Frames that one stream sent again got second verdicts
 - [reserve-leaks-away](reserve-leaks-away.md): A full disk's reserve leaked away, and the node then read into memory
+- [reserve-wakes-at-each-move](reserve-wakes-at-each-move.md): A shard's reserve loaded a checkpoint whenever the duty moved between the other two
 - [reshard-has-no-limit](reshard-has-no-limit.md): `reshard` took any number
 - [restart-called-unsteady](restart-called-unsteady.md): A newcomer was told that its clock was unsteady after a restart
 - [restart-enrols-revoked-uuid](restart-enrols-revoked-uuid.md): A restart of `up` enrolled a revoked UUID again
@@ -551,7 +557,9 @@ For each, a test stages two worlds that give the same bytes.
 - [rounded-sites](rounded-sites.md): Sites rounded to two decimals opened incidents on honest aircraft
 - [route-clear-where-others-were-struck](route-clear-where-others-were-struck.md): A route was `clear` where another operator's aircraft had just been jammed
 - [route-clear-where-struck](route-clear-where-struck.md): A route was `clear` at the place where an aircraft had just been jammed
+- [route-narrows-in-the-north](route-narrows-in-the-north.md): Routes and circles were too narrow in the north
 - [row-number-names-operator](row-number-names-operator.md): A region with no `id` property took its row's number
+- [safe-blames-earlier-release](safe-blames-earlier-release.md): On one server, `machines safe` blamed an earlier release
 - [sample-mistakes-engine](sample-mistakes-engine.md): After an upgrade was undone and done again, `replay --sample` drew verdicts that it could not compute
 - [sampled-verdicts-unreceived](sampled-verdicts-unreceived.md): A test found 278 of 1,000 replayed verdicts unreceived
 - [saved-site-says-not-connected](saved-site-says-not-connected.md): Saving a site said that the receiver was not connected
@@ -582,6 +590,7 @@ For each, a test stages two worlds that give the same bytes.
 - [side-job-ends-scorer](side-job-ends-scorer.md): An error in a metric, in tracing or in training ended a shard's writer
 - [side-job-stops-alerts](side-job-stops-alerts.md): An error beside the alerts ended the dispatcher, or dropped a spell in silence
 - [signal-fractions-become-unknown](signal-fractions-become-unknown.md): Signal levels from 0 to 1 were read as unknown
+- [signed-out-falls-silent](signed-out-falls-silent.md): A console that was signed out fell silent
 - [silence-counts-as-recovery](silence-counts-as-recovery.md): Victims that were next heard sound, far away, ended their event
 - [silent-receivers-hide-gap](silent-receivers-hide-gap.md): Receivers that fell silent but stayed connected hid much of their gap
 - [since-skips-verdicts](since-skips-verdicts.md): `export verdicts --since` could leave out the period's first verdicts
@@ -692,6 +701,7 @@ For each, a test stages two worlds that give the same bytes.
 - [undone-revocation-empties-export](undone-revocation-empties-export.md): After a revocation was undone, the operator's exports of its past were empty
 - [uneven-connections-double](uneven-connections-double.md): With no counter, a slower second connection doubled the receptions of repeated bytes
 - [unheard-jam-is-ended](unheard-jam-is-ended.md): A jam whose receivers dropped out was declared ended
+- [unheard-reads-as-clear](unheard-reads-as-clear.md): Places and times in which nothing was heard read as clear
 - [unit-from-home-cannot-start](unit-from-home-cannot-start.md): The systemd unit could not start an installation in a home folder
 - [unknown-uuid-refused-unproved](unknown-uuid-refused-unproved.md): A node with no majority refused a newly enrolled feeder unread
 - [unreached-id-blocks-others](unreached-id-blocks-others.md): One operator's unreached id stopped others from resuming
@@ -711,6 +721,7 @@ For each, a test stages two worlds that give the same bytes.
 - [uptime-taken-for-queue](uptime-taken-for-queue.md): A receiver that restarted as it redialled had its verdicts dated days early
 - [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
 - [views-trust-damaged-copy](views-trust-damaged-copy.md): `views` took a damaged copy of a segment, and silently lacked its rows
+- [volunteers-record-erased](volunteers-record-erased.md): A volunteer's page lost its record, or showed what no longer held
 - [waiting-copy-lost](waiting-copy-lost.md): A crash can cost more than the last second of what one connection alone brought
 - [watch-skips-alerts-on-reconnect](watch-skips-alerts-on-reconnect.md): `watch` lost alerts if it reconnected before its first
 - [weak-transmitter-convicted](weak-transmitter-convicted.md): Without clocks, an honest aircraft with a weak transmitter got an incident
