@@ -87,23 +87,22 @@ class Stage:
                         os.kill(pid, number)
                 time.sleep(part * period_s)
 
+    def ration(self, node, times):
+        """One process alone, to that many times less processor time than it has just needed."""
+        self.fleet.ask_last(node["machine"])
+        self.marks.append((time.time() + MEASURING_S, f"{node['name']} has 1/{times}"))
+        click.echo(
+            "  it needed {:.2f} cores, and had {:.2f}".format(*ration([node["pid"]], times, 20))
+        )
+
     def settle(self):
         self.mark("repair")
         self.fleet.wait_ready()
 
 
-def cut_dispatcher(stage):
-    with stage.cutting(stage.fleet.datacenter_of(stage.on_duty("dispatcher"))):
-        time.sleep(12)
-
-
-def cut_middle(stage):
-    with stage.cutting("dc2"):
-        time.sleep(30)
-
-
-def restart_dispatcher(stage):
-    stage.restart(stage.on_duty("dispatcher"))
+def cut(stage, datacenter, seconds):
+    with stage.cutting(datacenter):
+        time.sleep(seconds)
 
 
 def restart_in_cut(stage):
@@ -113,33 +112,28 @@ def restart_in_cut(stage):
         stage.restart(next(each for each in storing if each in stage.fleet.outside("dc2")))
 
 
-def starve_dispatcher(stage):
-    stage.starve(stage.on_duty("dispatcher"), 0.3, 0.6, 20)
-
-
-def ration_server(stage):
-    """It alone, to half of the processor time that it has just needed."""
-    node = stage.fleet.nodes(role="storage", machine=stage.fleet.within("dc2")[0])[0]
-    stage.fleet.ask_last(node["machine"])
-    stage.marks.append((time.time() + MEASURING_S, f"the server on {node['machine']} has half"))
-    click.echo("  it needed {:.2f} cores, and had {:.2f}".format(*ration([node["pid"]], 2, 20)))
-
-
-def starve_writer(stage):
-    stage.starve(stage.on_duty("scorer"), 0.3, 0.6, 20)
+def lose_two(stage):
+    supervisors = [stage.fleet.ask_last(stage.fleet.within(each)[0]) for each in ("dc1", "dc2")]
+    stage.mark("two machines die")
+    for each in supervisors:
+        each.stop(signal.SIGKILL)
+    time.sleep(10)
+    stage.mark("they stay dead")
+    time.sleep(25)
+    for each in supervisors:
+        each.launch()
 
 
 FAULTS = {
-    each.__name__.replace("_", "-"): each
-    for each in (
-        cut_dispatcher,
-        cut_middle,
-        restart_dispatcher,
-        restart_in_cut,
-        starve_dispatcher,
-        starve_writer,
-        ration_server,
-    )
+    "cut-dispatcher": lambda s: cut(s, s.fleet.datacenter_of(s.on_duty("dispatcher")), 12),
+    "cut-middle": lambda s: cut(s, "dc2", 30),
+    "lose-two": lose_two,
+    "restart-dispatcher": lambda s: s.restart(s.on_duty("dispatcher")),
+    "restart-in-cut": restart_in_cut,
+    "stall-machine": lambda s: s.starve(s.on_duty("scorer"), 0.5, 1.6, 20),
+    "ration-server": lambda s: s.ration(s.fleet.nodes(role="storage", datacenter="dc2")[0], 2),
+    "ration-writer": lambda s: s.ration(s.fleet.active("scorer")[0], 3),
+    "ration-dispatcher": lambda s: s.ration(s.fleet.active("dispatcher")[0], 5),
 }
 
 
@@ -162,8 +156,10 @@ def report(folder, marks):
         "alert, from sending": [(e["time"], at) for at, e in alerts if e["state"] == "opened"],
         "verdict": [(each["time"], at) for at, each in verdicts if not each["revision"]],
     }
+    statuses = [*received(folder, "status")]
     for (since, what), (until, _) in itertools.pairwise(marks):
-        click.echo(f"{since:.2f} {what}")
+        delayed = [each["delayed"] for at, each in statuses if since < at <= until]
+        click.echo(f"{since:.2f} {what}: {sum(delayed)} of {len(delayed)} statuses say `delayed`")
         for name, pairs in waits.items():
             began, came = np.array(pairs).T
             own = (came > since) & (came <= until)

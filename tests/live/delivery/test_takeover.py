@@ -2,6 +2,7 @@
 
 import asyncio
 from itertools import count
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -16,8 +17,9 @@ from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.watcher_link import NAMING_S
 from skywatch.storage.log.duty import BEAT_S
+from skywatch.testbed.storage.waiting import background
 from tests.live.delivery.hosts import InProcess
-from tests.live.delivery.outcomes import WEST, change, outcome
+from tests.live.delivery.outcomes import WEST, change, outcome, verdict
 from tests.live.delivery.stage import Script, Stage, clock
 from tests.live.gateway.rig import Shard, founding, make_layout, make_node, make_tick
 from tests.storage.log import fake
@@ -38,8 +40,9 @@ async def score(store, ticks):
     async with asyncio.TaskGroup() as group:
         group.create_task(shard.publisher.run())
         for number in ticks:
-            opened = change(number, "opened", WEST, began=int(clock()), issued=clock())
-            await shard.commit(make_tick(outcome((), [opened], issued=clock())))
+            opened = change(number, "opened", WEST, began=(began := int(clock())), issued=clock())
+            row = verdict(number, WEST, began=began, time=clock())
+            await shard.commit(make_tick(outcome([row], [opened], issued=clock())))
             await asyncio.sleep(TICK_S - now() % TICK_S + 1e-6)
 
 
@@ -103,6 +106,68 @@ def test_a_shards_new_writer_is_read_without_waiting_for_a_probe(seed):
         return now() - began
 
     assert simulate(scenario, seed, spread=True) < 1.5 * TRIP_S + 0.02
+
+
+def on_duty_through(fault, seed):
+    """Which machines took over, in turn, and the longest wait from 10 s into the fault."""
+    layout, takers = make_layout(1), []
+
+    async def dispatch(store):
+        node = await make_node(store, layout, clock)
+        node.log = SimpleNamespace(info=lambda *_, **__: takers.append(store.machine))
+        await dispatcher.serve(node, InProcess(), post=lambda _: asyncio.Event().wait())
+
+    async def scenario(world):
+        registry = StoredRegistry(await world.store("a").ledger(REGISTRY))
+        await registry.edit(lambda _: founding(layout))
+        scorer = world.spawn("c", lambda store: score(store, count(1)))
+        nodes = {machine: world.spawn(machine, dispatch) for machine in "abc"}
+        await asyncio.sleep(10)
+        async with background(fault(world, scorer, nodes)):
+            await asyncio.sleep(30)
+        saved = [
+            step for step in map(decode_step, world.entries(ALERTS)) if step.time > clock() - 20
+        ]
+        return max(step.time - each.alert.issued for step in saved for each in step.deliveries)
+
+    longest_s = simulate(scenario, seed, spread=True)
+    return "".join(takers), longest_s
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_dispatcher_that_beats_but_loses_ground_is_relieved_once(monkeypatch, seed):
+    read = ShardReader.read
+
+    async def one_tick_a_second(reader, query):
+        if reader._store.machine == "a" and query.incidents:
+            await asyncio.sleep(1)
+            excerpt = await read(reader, query)
+            issued = excerpt.parts[0].outcome.issued
+            mark = replace(excerpt.watermark, now=issued, issued=issued)
+            return replace(excerpt, last=query.after + 1, parts=excerpt.parts[:1], watermark=mark)
+        return await read(reader, query)
+
+    async def fault(*_):
+        monkeypatch.setattr(ShardReader, "read", one_tick_a_second)
+
+    takers, longest_s = on_duty_through(fault, seed)
+    assert takers == "ab" and longest_s < 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("whose", ["shard", "standby", "storage"])
+def test_no_dispatcher_is_relieved_for_anothers_stalls(whose, seed):
+    async def fault(world, scorer, nodes):
+        for seconds in (2, 3, 4):
+            if whose == "storage":
+                world.stopped.update("abc")
+            else:
+                (scorer if whose == "shard" else nodes["b"]).process.pause(seconds)
+            await asyncio.sleep(seconds)
+            world.stopped.clear()
+            await asyncio.sleep(4)
+
+    assert on_duty_through(fault, seed)[0] == "a"
 
 
 @pytest.mark.parametrize("seed", range(4))

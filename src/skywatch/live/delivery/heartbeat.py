@@ -13,7 +13,7 @@ from skywatch.storage.log import Bus
 
 FORMAT: Final = "heartbeat/1"
 EVERY_S: Final = 0.5
-_SUBJECT: Final = "alerts.heartbeat"
+SUBJECT: Final = "alerts.heartbeat"
 _JOBS_FORMAT, _JOBS_SUBJECT = "side-jobs/1", "alerts.side-jobs"
 _KEPT: Final = 64
 
@@ -36,7 +36,7 @@ class Heartbeat(NamedTuple):
         """`jobs` has the same time for those that may be further behind."""
         through = {job.name: time for job, time in jobs.items()}
         await bus.publish(_JOBS_SUBJECT, pack(_JOBS_FORMAT, _JobsBeat(*self, through)))
-        await bus.publish(_SUBJECT, pack(FORMAT, self))
+        await bus.publish(SUBJECT, pack(FORMAT, self))
 
 
 class _JobsBeat(NamedTuple):
@@ -60,7 +60,7 @@ class Heartbeats:
                     self._jobs.append(unpack(_JOBS_FORMAT, message.data, _JobsBeat))
                     self._known_at = -1
 
-        async with asyncio.TaskGroup() as group, bus.subscribe(_SUBJECT) as inbox:
+        async with asyncio.TaskGroup() as group, bus.subscribe(SUBJECT) as inbox:
             group.create_task(follow_jobs())
             async for message in inbox:
                 self._heard.append(unpack(FORMAT, message.data, Heartbeat))

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from skywatch.cluster.logs import ALERTS, INTERFERENCE, INTERFERENCE_DAYS, PAGES, WEBHOOKS
 from skywatch.cluster.node import Node
+from skywatch.live.delivery.outpacing import Outpacing
 from skywatch.live.delivery.poster_link import Posters
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.tenure import Tenure
@@ -37,11 +38,13 @@ async def serve(
     ledgers = WEBHOOKS, PAGES, INTERFERENCE, INTERFERENCE_DAYS
     await asyncio.gather(*map(node.store.ledger, ledgers))
     alerts = await SavedAlerts.load(log)
+    outpacing = Outpacing(node, alerts)
     duty: Duty = Duty(
         node.store.bus,
         log,
         node.group.index(node.spec),
         lambda: alerts.number >= (duty.rival_last or 0) - CAUGHT_UP_STEPS,
+        lambda: outpacing.is_shown,
         hands_back=node.hands_back,
     )
     tenure: Tenure | None = None
@@ -50,6 +53,7 @@ async def serve(
     )
     async with asyncio.TaskGroup() as group:
         group.create_task(alerts.follow())
+        group.create_task(outpacing.watch())
         while True:
             tenure, node.facts["duty"] = None, "standby"
             await hosts.prepare()
