@@ -154,6 +154,17 @@ def test_a_dispatcher_that_beats_but_loses_ground_is_relieved_once(monkeypatch, 
     assert takers == "ab" and longest_s < 1
 
 
+@pytest.mark.parametrize("stopped_s", [0.6, 0.78])
+def test_a_dispatcher_that_is_stopped_for_just_less_than_a_silence_is_relieved(stopped_s):
+    async def fault(_world, _scorer, nodes):
+        while True:
+            nodes["a"].process.pause(stopped_s)
+            await asyncio.sleep(stopped_s + 0.0005)
+
+    takers, longest_s = on_duty_through(fault, 1)
+    assert takers == "ab" and longest_s < 1
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("whose", ["shard", "standby", "storage"])
 def test_no_dispatcher_is_relieved_for_anothers_stalls(whose, seed):

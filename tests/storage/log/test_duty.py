@@ -119,6 +119,17 @@ async def test_a_writer_that_wakes_from_a_freeze_waits_its_turn(world):
 
 
 @on_many_seeds
+async def test_a_preferred_node_that_keeps_stalling_does_not_take_the_duty_back(world):
+    pair = await Pair.settled(world)
+    for _ in range(40):
+        pair.preferred.process.pause(1.3)
+        await asyncio.sleep(1.6)
+    assert pair.tenures == "ab"
+    await asyncio.sleep(5)
+    assert pair.tenures == "aba"
+
+
+@on_many_seeds
 async def test_a_standby_is_as_quick_the_fifth_time(world):
     pair = await Pair.settled(world)
     for _ in range(5):

@@ -142,7 +142,7 @@ class Duty:
                 writer = await self._stand_by(inbox, calls)
             self._epoch, writer.has_standby = max(self._epoch, writer.epoch), True
             # A machine that is known to be slow says itself when it is well again.
-            well = self._rival and not self._rival.slow and self._silent < RANK_BEATS
+            well = self._rival and not self._rival.slow and self._silent < SILENT_BEATS
             relieving = bool(well) and self._is_outpacing()
             self.cause = self._cause()
             self._unheard_tenures += 1
@@ -229,7 +229,8 @@ class Duty:
             self._silent, self._rival = SILENT_BEATS, None
             self._grace.end()
         outranked = beat is not None and beat.rank <= self._rank
-        fit = self._is_fit() and not self._turn and not self._grace.is_given
+        has_slept = self._note_beat() == self._mute_at  # so it would be deposed again
+        fit = self._is_fit() and not (self._turn or self._grace.is_given or has_slept)
         self._settled = self._settled + 1 if fit and self._hands_back() and not outranked else 0
         rival, outpaces = self._rival, self._outpaces()
         quicker = fit and rival and (rival.slow or (outpaces and rival.stalled_s < _WAITING_S))
@@ -284,9 +285,12 @@ class Duty:
     async def _beat(
         self, writer: Writer, inbox: Inbox, term: asyncio.Timeout, relieving: bool
     ) -> None:
-        beats = 0
+        beats, last, moved = 0, writer.last, 0
         while not writer.fenced and self._epoch == writer.epoch:
-            state = writer.stalled_s, self._bus.slow, relieving
+            last, moved = writer.last, moved if writer.last == last else beats
+            # A starved writer sleeps through its acknowledgements, which is not storage's fault.
+            stalled_s = min(writer.stalled_s, (beats - moved + 1) * self._beat_s)
+            state = stalled_s, self._bus.slow, relieving
             heartbeat = _BEAT.pack(writer.epoch, writer.last, self._rank, *state)
             if self._bus.connected:  # a writer that can only send must not hold its standby back
                 await self._bus.publish(self._subject, heartbeat, redundant=True)
