@@ -22,6 +22,7 @@ import zstandard
 
 from skywatch.testbed.bench.faults import MEASURING_S, ration
 from skywatch.testbed.simulator.live import Route
+from skywatch.testbed.simulator.scenario import Attack, Jamming, Spoof
 from tests.faults import rig
 from tests.faults.datacenters import Geography, SpreadFleet
 from tests.faults.habits import Crowd
@@ -35,7 +36,7 @@ WORLD = replace(
     attack_s=8,
     jamming=None,
 )
-LATE_S = 5.0
+LATE_S, CALM_S = 5.0, 5
 
 
 class ThreeShards(SpreadFleet):
@@ -126,7 +127,7 @@ def lose_two(stage):
 
 FAULTS = {
     "cut-dispatcher": lambda s: cut(s, s.fleet.datacenter_of(s.on_duty("dispatcher")), 12),
-    "cut-middle": lambda s: cut(s, "dc2", 30),
+    "cut-middle": lambda s: cut(s, "dc2", 12),
     "lose-two": lose_two,
     "restart-dispatcher": lambda s: s.restart(s.on_duty("dispatcher")),
     "restart-in-cut": restart_in_cut,
@@ -175,16 +176,21 @@ def report(folder, marks):
 @click.option("--out", type=click.Path(path_type=Path, resolve_path=True), required=True)
 @click.option("--seed", default=0)
 @click.option("--machines", default=6, help="Those beyond six only compute.")
-def main(faults, out, seed, machines):
+@click.option(
+    "--spoofed", default=0, help="More aircraft, all spoofed just before the first fault."
+)
+def main(faults, out, seed, machines, spoofed):
     """Prints the typical wait, the slowest 1% and the longest, in seconds, for each fault."""
     shutil.rmtree(out, ignore_errors=True)
-    inputs = rig.write_inputs(out, world := replace(WORLD, seed=seed))
+    jamming = Jamming(Attack(Spoof.JUMP, 20), spoofed, 0.0, CALM_S - 1, 60) if spoofed else None
+    world = replace(WORLD, seed=seed, aircraft=WORLD.aircraft + spoofed, jamming=jamming)
+    inputs = rig.write_inputs(out, world)
     with ThreeShards.up(out / "cluster", *inputs, Geography(machines)) as fleet:
         stage = Stage(fleet)
         with rig.load(out, world, fleet, Crowd(route=Route.TWICE)):
             time.sleep(rig.QUIET_S)
             stage.mark("no fault")
-            time.sleep(5)
+            time.sleep(CALM_S)
             for name in faults:
                 FAULTS[name](stage)
                 stage.settle()
