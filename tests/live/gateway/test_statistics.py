@@ -61,7 +61,9 @@ def indexed(path, spells):
     return tables
 
 
-def test_totals_agree_with_a_plain_count(tmp_path):
+@pytest.mark.parametrize("at_once", [1, 150, 150_000])
+def test_totals_agree_with_a_plain_count(tmp_path, monkeypatch, at_once):
+    monkeypatch.setattr(totals, "_ROWS_AT_ONCE", at_once)
     spells = [*some_spells(600)]
     tables = indexed(tmp_path / "index", spells)
     tables.audit()

@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterable
 from typing import Final, NamedTuple, get_args
 
+import msgspec
 import numpy as np
 
 from skywatch.base.jit import Array
@@ -29,20 +30,21 @@ _AIRLINE: Final = re.compile(r"[A-Z]{3}(?=[0-9])")  # a registration has no digi
 
 class _Digest(NamedTuple):
     rows: Array
-    sent: dict[str, list[int]]  # each operator's rows
+    sent: dict[str, msgspec.Raw]  # each operator's list of rows, of which a reader wants one
 
 
 def digest_of(spells: list[Spell]) -> bytes:
-    digest = _Digest(np.array([*map(_row, spells)], ROW), {})
+    sent: dict[str, list[int]] = {}
     for row, spell in enumerate(spells):
         for operator in spell.operators:
-            digest.sent.setdefault(operator, []).append(row)
-    return pack(_FORMAT, digest)
+            sent.setdefault(operator, []).append(row)
+    return pack(_FORMAT, (np.array([*map(_row, spells)], ROW), sent))
 
 
 def own_rows(digests: Iterable[bytes], operator: str) -> Array:
     decoded = (unpack(_FORMAT, each, _Digest) for each in digests)
-    return join([each.rows.take(each.sent.get(operator, [])) for each in decoded], ROW)
+    own = ((each.rows, each.sent[operator]) for each in decoded if operator in each.sent)
+    return join([rows.take(np.fromiter(msgspec.msgpack.decode(it), int)) for rows, it in own], ROW)
 
 
 def _row(spell: Spell) -> tuple[object, ...]:
