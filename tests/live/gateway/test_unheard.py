@@ -18,7 +18,7 @@ from skywatch.formats.reports import COLUMNS, Passes
 from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.live.delivery import passes
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.heard import unheard
+from skywatch.live.gateway.heard import Unheard, unheard
 from skywatch.live.gateway.history import AlertTables
 from skywatch.live.gateway.searches import Window
 from skywatch.storage.log import Entry
@@ -128,11 +128,11 @@ def a_clusters_life(chance):
     now, ticks, steps, stretches = 1000.0, 0, [], [(0.0, 1000.0, False)]
     for is_hearing in [True, False] * 8:
         began, is_stopped = now, not is_hearing and chance.random() < 0.5
-        for _ in range(chance.randint(3, 20)):
+        for _ in range(chance.randint(9, 20)):
             waited_s = chance.choice([0.1, 1, 15.4, 20] if is_hearing else [15.2, 30.3])
             now, ticks = now + waited_s, ticks + (round(10 * waited_s) if is_hearing else 1)
-            if not is_stopped:
-                steps.append(Step(now, Position(0, [ticks, len(steps)]), [], {}, None))
+            for after_s in [] if is_stopped else [0, 0.01]:
+                steps.append(Step(now + after_s, Position(0, [ticks, 0]), [], {}, None))
         stretches.append((began, now, is_hearing))
     return steps, stretches
 
@@ -148,8 +148,16 @@ def test_every_stop_and_silence_is_listed_and_no_other_time(seed, tmp_path):
         if entries:
             tables.close()
     for since, end, is_hearing in stretches:
-        window = Window(since + 26, max(end, since + 26))  # a run is known to the nearest step
+        window = Window(since + 21, max(end, since + 21))  # a run is known to the nearest step
         for asked in window, replace(window, since=chance.uniform(window.since, window.until)):
             spans = unheard(tables, "west", asked, stretches[-1][1])
             lacking_s = sum(span.until - span.since for span in spans)
             assert lacking_s == pytest.approx(0 if is_hearing else asked.until - asked.since)
+
+
+@pytest.mark.parametrize(("ticks", "is_listed"), [(30, True), (185, False)])
+def test_a_quick_restart_is_listed_and_a_failover_as_long_is_not(ticks, is_listed):
+    times = {100.0: 0, 115.0: 150, 134.0: 150 + ticks, 149.0: 300 + ticks}
+    steps = (Step(at, Position(0, [number]), [], {}, None) for at, number in times.items())
+    (tables := AlertTables("")).add([Entry(n, encode_step(it), 0) for n, it in enumerate(steps, 1)])
+    assert unheard(tables, None, Window(100.0), 150.0) == [Unheard(115.0, 134.0)] * is_listed

@@ -1,6 +1,6 @@
 // What every page about the past says of the times in which the region was not all heard.
 
-import { html, link, span, utc } from "./dom.js";
+import { html, link, span, timeOfDay, utc } from "./dom.js";
 
 const NAMED = 5;
 
@@ -22,13 +22,13 @@ export function unheardNote(unheard = []) {
       {},
       gap ? link({ gap }, "Partly blind") : "Nothing was heard",
       since ? ` from ${utc(since)}` : "",
-      until < 1e10 ? ` until ${utc(until)}.` : " on.",
+      until < 1e10 ? ` until ${(until - since < 43_200 ? timeOfDay : utc)(until)}.` : " on.",
     );
-  const rest = unheard.slice(0, -NAMED);
+  const rest = unheard.toSorted((a, b) => b.until - b.since - (a.until - a.since)).slice(NAMED);
   return html(
     "div",
     { class: "caution unheard" },
-    unheard.slice(-NAMED).reverse().map(line),
-    rest.length > 0 && html("p", {}, `And ${rest.length} earlier, of ${span(rest.reduce((sum, it) => sum + it.until - it.since, 0))} in all.`),
+    unheard.filter((each) => !rest.includes(each)).reverse().map(line),
+    rest.length > 0 && html("p", {}, `And ${rest.length} shorter, of ${span(rest.reduce((sum, it) => sum + it.until - it.since, 0))} in all.`),
   );
 }

@@ -8,6 +8,7 @@ from typing import Any, Final, Literal, NamedTuple, TypeAlias
 import msgspec
 from msgspec.structs import replace
 
+from skywatch.core.intake.records import TICK_S
 from skywatch.formats.alerts import Alert, AreaEvent, Delivery, Notice
 from skywatch.formats.coverage import Gap, GapNotice
 from skywatch.formats.reports import Account, Flight, Footprint
@@ -68,7 +69,7 @@ CREATE TABLE IF NOT EXISTS gaps# (
 CREATE TABLE IF NOT EXISTS runs# (since PRIMARY KEY, until, position, crc) WITHOUT ROWID;
 """
 _ENDLESS = 34  # the size of a span that goes on: longer than all Unix time
-_STEP_DUE_S = POSITION_STEP_S + 10.0  # which leaves time for a failover
+_STEP_DUE_S = POSITION_STEP_S + 2.0
 _TICK_DUE_S = 5.0
 _AHEAD_S = 600.0  # of the last step, for which what goes on is taken to last
 _MOST_MERGERS = 16  # of one spell, that are followed
@@ -98,11 +99,16 @@ class _Run(NamedTuple):
     position: Position
 
     def goes_on_to(self, step: Step[Any]) -> bool:
-        """A stopped cluster saves no step, and one that hears nothing has hardly any ticks."""
+        """A cluster that hears nothing has hardly any ticks, and one that is stopped saves no step.
+
+        Nor is one saved during a short failover, but then no tick is missing.
+        """
         before, after = self.position, step.position
         ticks = max(map(int.__sub__, after.numbers, before.numbers), default=0)
         ticks = ticks if before.generation == after.generation else max(after.numbers)
-        return step.time - self.until <= min(_STEP_DUE_S, _TICK_DUE_S * (ticks + 1))
+        waited_s = step.time - self.until
+        each_s = _TICK_DUE_S if waited_s <= _STEP_DUE_S else TICK_S
+        return waited_s <= min(_TICK_DUE_S + ticks * each_s, 2 * _STEP_DUE_S)
 
 
 class AlertTables(CheckedTables):
@@ -259,16 +265,17 @@ class AlertTables(CheckedTables):
     def runs(self, since: float, until: float) -> list[tuple[float, float]]:
         """From the one before the period. The last may go on until its next step is overdue."""
         first = "SELECT ifnull(max(since), 0) FROM runs# WHERE since <= ?"
-        query = f"SELECT * FROM runs# WHERE since >= ({first}) AND since < min(until, ?) ORDER BY 1"
+        query = f"SELECT * FROM runs# WHERE since >= ({first}) AND since < ? ORDER BY 1"
         last, rows = self._last_run(), self._search(query, (since, until))
-        return [(a, b + _STEP_DUE_S * bool(last and a == last.since)) for a, b, _ in rows]
+        long = ((a, b) for a, b, _ in rows if b - a > _TICK_DUE_S)
+        return [(a, b + _STEP_DUE_S * bool(last and a == last.since)) for a, b in long]
 
     def _last_run(self) -> _Run | None:
         row = self._find("runs# ORDER BY since DESC LIMIT 1")
         return _Run(row[0], row[1], _position(row[2])) if row else None
 
     def _end_run(self, run: _Run) -> None:
-        if run.until > run.since:
+        if run.until - run.since > _TICK_DUE_S:
             self._replace("runs#", "since", *run[:2], _encode(run.position))
         else:  # an idle cluster would add one with each step
             self._delete("runs#", "since", run.since)
