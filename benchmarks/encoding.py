@@ -10,10 +10,11 @@ import numpy as np
 
 from benchmarks.delivery import LOADS, make_operators, make_ticks
 from skywatch.cluster.registry import Operator, Registry, pack_region
+from skywatch.formats.steps import Position
 from skywatch.live.delivery.answers import Answer, decode_answer, encode_answer
 from skywatch.live.delivery.excerpts import Excerpt, Query
-from skywatch.live.gateway.events import DATA_BYTES
-from skywatch.live.gateway.pages import Page, share_out
+from skywatch.live.gateway.events import Place
+from skywatch.live.gateway.sheets import Page, Sheet
 from tests.support.cluster import WORLD
 
 ROUNDS = 30
@@ -27,6 +28,7 @@ def main() -> None:
         operators = [Operator(f"world{n}", world) for n in range(worldwide)]
         query = Query(0, {each.id: 0 for each in operators + regional[:: load.gateways]})
         ticks, runs = make_ticks(load, operators + regional, load.shards), []
+        layout = load.layout
         for _ in range(ROUNDS):
             began, excerpts = time.process_time(), [Excerpt(0) for _ in ticks]
             for excerpt, tick in zip(excerpts, ticks, strict=True):
@@ -34,12 +36,11 @@ def main() -> None:
             sent = [encode_answer(Answer("a", each), squeezed=True) for each in excerpts]
             cut = time.process_time()
             pages = [Page(query, decode_answer(each).excerpt) for each in sent]
-            share_out(pages, Registry(), dict.fromkeys(query.operators, 1))
-            for tick in (tick for page in pages for tick in page.ticks):
-                for operator, share in tick.shares.items():
-                    done = 0
-                    while done < len(share[0]):
-                        done += tick.piece(operator, 0, done, DATA_BYTES)[1]
+            sheet = Sheet(dict(enumerate(pages)), query.operators, Registry())
+            for operator in query.operators:
+                place = Place(layout, Position(0, [0] * load.shards))
+                while not sheet.events(operator, place, 256 << 10)[1]:
+                    pass
             runs.append((cut - began, time.process_time() - cut))
         writers_ms, gateway_ms = 1000 * np.median(runs, axis=0)
         print(f"{name:8}{worldwide:9}{writers_ms:33.1f} ms{gateway_ms:14.1f} ms")

@@ -98,10 +98,10 @@ async def verdicts(store: Store) -> None:
     async def resume(feed: Feed, operator: str, behind_s: int) -> int:
         place = Place(layout, Position(0, [ticks - behind_s * TICKS_PER_S] * load.shards))
         with closing(VerdictStream(feed, operator, place)) as stream:
-            sent = stream.poll(0.0).count(b'"seq"')
-            while min(place.position.numbers) < ticks:
+            sent = b"".join(stream.poll(0.0)).count(b'"seq"')
+            while min(place.numbers) < ticks:
                 await stream.pause()
-                sent += stream.poll(0.0).count(b'"seq"')
+                sent += b"".join(stream.poll(0.0)).count(b'"seq"')
         return sent
 
     async def resume_all(clients: int, behind_s: int) -> None:

@@ -114,16 +114,17 @@ BUGS = {
     "gateways reverse a burst": Bug(
         "in sequence",
         "crash-scorer",
-        "live/gateway/verdicts.py",
-        'self._draft += b",", piece',
-        'self._draft[:0] = b",", piece',
+        "live/gateway/framing.py",
+        "items.picks[pick]",
+        "items.picks[np.int64(first + stop) - 1 - pick]",
     ),
     "gateways disagree": Bug(
         "one id, one content",
         "crash-gateway",
-        "live/gateway/pages.py",
-        "part.outcome, part.routes\n",
-        'part.outcome, part.routes; outcome.verdicts["time"] += __import__("os").getpid() / 1e3\n',
+        "live/gateway/sheets.py",
+        "for part in excerpt.parts:\n",
+        "for part in excerpt.parts:\n"
+        '                part.outcome.verdicts["time"] += __import__("os").getpid() / 1e3\n',
     ),
     "resuming repeats a tick": Bug(
         "numbered revisions",
@@ -156,9 +157,9 @@ BUGS = {
     "resuming forgets lost aircraft": Bug(
         "lost is told",
         "crash-gateway",
-        "live/gateway/verdicts.py",
-        "if kind < begun.kinds",
-        'if (not self._since and KINDS[kind] == b"lost") or kind < begun.kinds',
+        "live/gateway/framing.py",
+        "range(first + skip, stop)",
+        "range(first + skip, stop * (kind != 2 or since > 0))",
     ),
     "lost is not told of a backlog": Bug(
         "lost follows a backlog",
@@ -273,9 +274,10 @@ BUGS = {
     "thin coverage is shown as clean": Bug(
         "no false clean",
         "crash-ingest",
-        "live/gateway/pages.py",
-        "part.outcome, part.routes\n",
-        'part.outcome, part.routes; outcome.verdicts["verdict"] = 1  # clean\n',
+        "live/gateway/sheets.py",
+        "for part in excerpt.parts:\n",
+        "for part in excerpt.parts:\n"
+        '                part.outcome.verdicts["verdict"] = 1  # clean\n',
     ),
     "alerts name the wrong aircraft": Bug(
         "no false incident",

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import json
-import sys
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,11 +18,13 @@ from skywatch.cluster.config import Config, Layout, Machine, NodeSpec, Role
 from skywatch.cluster.logs import REGISTRY, shard_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change, Token, token_digest
+from skywatch.formats.steps import Position
 from skywatch.formats.tick import Bookmark, Progress, SavedTick, encode_tick
 from skywatch.live.delivery import node as dispatcher
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.gateway.app import make_app
+from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.node import open_gateway
 from tests.live.delivery.hosts import InProcess
 from tests.live.delivery.outcomes import OPERATORS, outcome
@@ -66,11 +68,16 @@ def tick_entry(decided, successors=0, regions=REGIONS):
     return encode_tick(make_tick(decided, successors, regions))
 
 
-def spelled(tick, operator, kind):
-    """All of one kind that an operator is sent of a page's tick."""
-    if kind not in tick.share(operator):
-        return []
-    return json.loads(b"[%b]" % tick.piece(operator, kind, 0, sys.maxsize)[0])
+def events_of(sheet, operator, place=None, room=1 << 24):
+    """Returns (kind, id, data) for what an operator is sent of a sheet of shard 0."""
+    text, _ = sheet.events(operator, place or Place(make_layout(1), Position(0, [0])), room)
+    return re.findall(r"event: (.*)\nid: (.*)\ndata: (.*)\n\n", bytes(text).decode())
+
+
+def spelled(sheet, operator, kind):
+    """All the items of one kind."""
+    events = events_of(sheet, operator)
+    return [item for own, _, data in events if own == kind for item in json.loads(data)]
 
 
 class Shard:

@@ -19,6 +19,7 @@ from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.resuming import settle_place
+from skywatch.live.gateway.turns import Turns
 from skywatch.live.gateway.verdicts import VerdictStream
 from tests.live.delivery.outcomes import EAST, WEST, outcome, verdict
 from tests.live.gateway.rig import founding, make_layout, make_node, make_tick
@@ -75,7 +76,7 @@ async def catch_up(gateway, operator, write_s, joins_s=0.0):
     await asyncio.sleep(joins_s)
     with contextlib.closing(VerdictStream(gateway.feed, operator, place)) as stream:
         await settle_place(gateway, place)
-        while min(place.position.numbers) < TICKS:
+        while min(place.numbers) < TICKS:
             sent += (count := b"".join(stream.poll(0.0)).count(b'"frame"'))
             await asyncio.sleep(write_s() if count else 0)
             await stream.pause()
@@ -97,16 +98,17 @@ def test_streams_of_uneven_speed_that_come_back_one_by_one_read_the_log_once(see
     assert len(fetched) < 1.5 * TICKS * SHARDS
 
 
-def test_a_gateway_that_is_too_busy_for_any_stream_to_keep_pace_still_reads_the_log_once(fetched):
-    class SlowTurns(asyncio.Lock):
-        async def __aenter__(self):
-            await self.acquire()
-            await asyncio.sleep(0.5)
+def test_a_gateway_that_is_too_busy_for_any_stream_to_keep_pace_still_reads_the_log_once(
+    fetched, monkeypatch
+):
+    def slowly(turns):
+        asyncio.get_running_loop().call_later(0.5, turns._give_one)
+
+    monkeypatch.setattr(Turns, "_schedule", slowly)
 
     async def scenario(world):
         async with feed_after_the_ticks(world) as gateway:
             fetched.clear()
-            gateway.feed.catching_up = SlowTurns()
             streams = (catch_up(gateway, name, lambda: 0) for name in ["west", "east"] * 6)
             await asyncio.gather(*streams)
 
@@ -125,16 +127,14 @@ def test_a_stream_that_cannot_keep_pace_is_left_behind():
     simulate(scenario, seed=0)
 
 
-@pytest.mark.parametrize(("is_far", "missed"), [(True, True), (True, False), (False, True)])
-def test_only_far_reads_of_what_the_gateway_missed_are_paced(monkeypatch, is_far, missed):
+@pytest.mark.parametrize("is_far", [True, False])
+def test_only_far_reads_are_paced(monkeypatch, is_far):
     monkeypatch.setattr(FakeLane, "is_far", lambda *_: is_far)
     monkeypatch.setattr(ration, "DATACENTER_BYTES_PER_S", len(encode_tick(TICK)) * SHARDS * 4)
 
     async def scenario(world):
         async with feed_after_the_ticks(world) as gateway:
-            for shard in range(SHARDS):
-                gateway.feed.backlog(0, shard).missed *= missed
             return await catch_up(gateway, "west", lambda: 0)
 
     took_s = simulate(scenario, seed=0)
-    assert took_s > 0.8 * TICKS / 4 if is_far and missed else took_s < 5
+    assert took_s > 0.8 * TICKS / 4 if is_far else took_s < 5

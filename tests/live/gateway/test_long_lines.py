@@ -9,12 +9,13 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.base import edition
-from skywatch.live.delivery.excerpts import Part
-from skywatch.live.gateway import verdicts
-from skywatch.live.gateway.events import KINDS
-from skywatch.live.gateway.pages import Tick
+from skywatch.cluster.registry import Registry
+from skywatch.live.delivery.excerpts import Excerpt, Part, Query
+from skywatch.live.gateway import sheets
+from skywatch.live.gateway.events import Place
+from skywatch.live.gateway.framing import KINDS
 from tests.live.delivery.outcomes import WEST, late, lost, outcome, point, verdict, without_fix
-from tests.live.gateway.rig import WAIT_S, Stream, make_tick, spelled
+from tests.live.gateway.rig import WAIT_S, Stream, events_of, make_layout, make_tick, spelled
 
 NAMES = [kind.decode() for kind in KINDS]
 
@@ -78,7 +79,7 @@ async def test_a_backlog_of_small_ticks_comes_in_short_lines(rig):
 async def test_no_id_is_given_that_a_gateway_of_the_last_edition_would_refuse(rig, monkeypatch):
     gateway = await rig.gateway()
     monkeypatch.setattr(edition, "in_force", 2)
-    monkeypatch.setattr(verdicts, "DATA_BYTES", 1000)
+    monkeypatch.setattr(sheets, "DATA_BYTES", 1000)
     first = await start(gateway)
     events = await read_lines(gateway, first, await crowded_tick(rig.shards[0], 20, 200))
     assert [kind for _, kind, _ in events] == NAMES
@@ -86,21 +87,25 @@ async def test_no_id_is_given_that_a_gateway_of_the_last_edition_would_refuse(ri
 
 
 @pytest.mark.parametrize("skip", range(5))
-@pytest.mark.parametrize(("kind", "most_bytes"), [(0, 3000), (4, 50)])
-def test_an_item_that_is_too_long_for_any_piece_goes_alone(skip, kind, most_bytes):
+@pytest.mark.parametrize(("kind", "most_bytes"), [("verdicts", 3000), ("tracks", 50)])
+def test_an_item_that_is_too_long_for_any_event_goes_alone(monkeypatch, skip, kind, most_bytes):
     counts = 1, 1000, 2, 2, 1000
     tracks = np.concatenate([point(n, WEST) for n in range(5)])
     decided = replace(outcome([verdict(n, WEST) for n in range(5)]), tracks=tracks)
     decided.verdicts["used"] = counts
     decided = replace(decided, receptions=np.arange(sum(counts)))
     points = [json.dumps({"receptions": [*range(count)]}).encode() for count in counts]
-    tick = Tick(Part(1, decided, make_tick(decided).routes), {"west": 1}, points)
-    every = spelled(tick, "west", kind)
+    monkeypatch.setattr(sheets, "track_objects", lambda _: points)
+    excerpt = Excerpt(1, parts=[Part(1, decided, make_tick(decided).routes)])
+    sheet = sheets.Sheet({0: sheets.Page(Query(0, {"west": 0}), excerpt)}, ["west"], Registry())
+    every = spelled(sheet, "west", kind)
     assert [len(each["receptions"]) for each in every] == [*counts]
-    sent = every[:skip]
+    monkeypatch.setattr(sheets, "DATA_BYTES", most_bytes)
+    last, sent = "cafe.0.0" + "n" * (kind == "tracks") + f"_{skip}" * bool(skip), every[:skip]
     while len(sent) < len(every):
-        piece, count = tick.piece("west", kind, len(sent), most_bytes)
-        sent += (some := json.loads(b"[%b]" % piece))
-        assert len(piece) <= most_bytes or len(some) == 1
-        assert count == len(some) > 0
+        place = Place.parse(make_layout(1), last)
+        ((own, last, data),) = events_of(sheet, "west", place, room=1)
+        sent += (some := json.loads(data))
+        assert len(data) <= most_bytes or len(some) == 1
+        assert own == kind and some
     assert sent == every

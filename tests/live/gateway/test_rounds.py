@@ -11,9 +11,8 @@ from skywatch.live.delivery import answers, publisher, shards
 from skywatch.live.delivery.excerpts import Excerpt, Query
 from skywatch.live.delivery.publisher import Publisher
 from skywatch.live.delivery.shards import ShardReader
-from skywatch.live.gateway import backlog, pages
+from skywatch.live.gateway import backlog, sheets, verdict_json
 from skywatch.live.gateway.gateway import GATEWAY
-from skywatch.live.gateway.verdict_json import VerdictJson
 from skywatch.live.gateway.verdicts import VerdictStream
 from tests.live.delivery.outcomes import BEGAN, EAST, WEST, change, lost, outcome, verdict
 from tests.live.gateway.rig import Stream, make_tick, spelled, until
@@ -142,11 +141,10 @@ def test_readers_of_nearly_a_whole_tick_share_an_answer_and_show_only_their_rows
         publishing = asyncio.create_task(writer.run())
         for names in (["west"], ["east"], ["west", "east"]):
             query = Query(0, dict.fromkeys(names, 0))
-            page = pages.Page(query, await ShardReader(store, "s", "a").read(query))
-            pages.share_out([page], Registry(), {})
-            (tick,) = page.ticks
-            sent = filter(tick.share, ["west", "east"])
-            shown.append({name: len(spelled(tick, name, 0)) for name in sent})
+            page = sheets.Page(query, await ShardReader(store, "s", "a").read(query))
+            sheet = sheets.Sheet({0: page}, names, Registry())
+            counts = {name: len(spelled(sheet, name, "verdicts")) for name in ("west", "east")}
+            shown.append({name: count for name, count in counts.items() if count})
         publishing.cancel()
         return shown
 
@@ -165,12 +163,13 @@ def test_a_small_operator_does_not_resume_at_the_pace_of_a_large_one(monkeypatch
         for number in range(1, TICKS + 1):
             writer.add(number, tick)
         publishing = asyncio.create_task(writer.run())
-        behind = backlog.Backlog(ShardReader(store, "s", "a"), Registry())
+        behind = backlog.Backlog(ShardReader(store, "s", "a"), 0, Registry())
 
         async def reads(operator):
-            count = last = 0
+            count, last, rider = 0, 0, backlog.Rider(operator)
             while last < TICKS:
-                count, last = count + 1, (await behind.page(operator, last)).last
+                count, last = count + 1, (await behind.load(rider, last)).last
+            behind.excuse(rider)
             return count
 
         counts = await asyncio.gather(reads("west"), reads("east"))
@@ -240,25 +239,23 @@ async def test_clients_that_resume_together_share_work_that_is_done_in_turns(
 ):
     monkeypatch.setattr(publisher, "KEEP_TICKS", kept_ticks)
     monkeypatch.setattr(backlog, "_GATHER_S", 0.3)
-    encoded, turns, piece, poll = [], [], VerdictJson.pieces, VerdictStream.poll
+    encoded, turns, write, poll = [], [], verdict_json.write_verdicts, VerdictStream.poll
 
-    def counting(*asked):
-        spelt = piece(*asked)
-        encoded.extend(count for _, count in spelt)
-        return spelt
+    def counting(out, at, ends, decided):
+        encoded.append(ends[: len(decided.verdicts)].sum())
+        return write(out, at, ends, decided)
 
     def turn(*asked):
-        before, events = len(encoded), poll(*asked)
-        turns.append(sum(encoded[before:]))
+        turns.append(b"".join(events := poll(*asked)).count(b'"frame"'))
         return events
 
     gateway, last = await fall_behind(rig, TICKS, TICK_VERDICTS)
-    monkeypatch.setattr(VerdictJson, "pieces", counting)
+    monkeypatch.setattr(verdict_json, "write_verdicts", counting)
     monkeypatch.setattr(VerdictStream, "poll", turn)
     clients = (resume(gateway, last, each, TICKS * TICK_VERDICTS) for each in ["west", "east"] * 2)
     for seqs in await asyncio.gather(*clients):
         assert seqs == sorted([*range(TICKS)] * TICK_VERDICTS)
-    assert sum(encoded) == sum(turns) == 2 * TICK_VERDICTS * TICKS
+    assert sum(encoded) == sum(turns) / 2 == 2 * TICK_VERDICTS * TICKS
     assert max(turns) <= 2 * TICK_VERDICTS
 
 

@@ -23,7 +23,7 @@ from skywatch.formats.tick import decode_tick
 from skywatch.live.delivery import area_events, excerpts, publisher, saved, steps, tenure
 from skywatch.live.delivery import node as dispatcher
 from skywatch.live.delivery import shards as shard_reader
-from skywatch.live.gateway import feed, pages, sending, streams, verdicts
+from skywatch.live.gateway import feed, resuming, sending, sheets, streams, verdicts
 from skywatch.live.gateway.gateway import GATEWAY
 from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.node import open_gateway
@@ -335,19 +335,19 @@ SEEDED_BUGS = {
         "if after + 1 < self.last",
     ),
     "a client is given a page that lacks its rows": (
-        pages,
-        "self.query.operators.get(operator, self.last) <= after",
-        "True",
+        sheets,
+        "self.query.operators.get(operator, self.excerpt.last)",
+        "0",
     ),
     "a resumed tick repeats its verdicts": (
-        verdicts,
-        "kind < begun.kinds",
-        "0 < kind < begun.kinds",
+        resuming,
+        "    after = place.numbers[shard]",
+        "    after = place.numbers[shard]; place.sent[1] *= place.sent[1] != 1",
     ),
     "a resumed tick repeats its late verdicts": (
-        verdicts,
-        "kind < begun.kinds",
-        "1 != kind < begun.kinds",
+        resuming,
+        "    after = place.numbers[shard]",
+        "    after = place.numbers[shard]; place.sent[1] -= place.sent[1] == 2",
     ),
     "the status speaks for the gateway, not the client": (
         verdicts,

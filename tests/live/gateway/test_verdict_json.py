@@ -26,11 +26,11 @@ from skywatch.formats.tick import Terms
 from skywatch.live.delivery.answers import FORMAT, Answer, decode_answer, encode_answer
 from skywatch.live.delivery.excerpts import Excerpt, Part, Query
 from skywatch.live.gateway import track_json, verdict_json
-from skywatch.live.gateway.pages import Page, share_out
-from skywatch.live.gateway.verdict_json import VerdictJson
+from skywatch.live.gateway.sheets import Page, Sheet
+from skywatch.live.gateway.verdict_json import verdict_array
 from skywatch.migrations.verdict_columns import FROM_EDITION_3
 from tests.live.delivery.outcomes import WEST, outcome, verdict
-from tests.live.gateway.rig import make_tick, spelled
+from tests.live.gateway.rig import events_of, make_tick, spelled
 
 FLOATS = [name for name in VERDICT.names if VERDICT[name].kind == "f"]
 
@@ -57,7 +57,7 @@ def any_outcome(random, count):
 def test_the_json_is_the_verdict_table(counts):
     random = np.random.default_rng(0)
     outcomes = [any_outcome(random, count) for count in counts]
-    rows = [row for each in outcomes for row in json.loads(VerdictJson(each).array())]
+    rows = [row for each in outcomes for row in json.loads(verdict_array(each))]
     assert [*map(repr, rows)] == [*map(repr, verdict_table(*outcomes).to_pylist())]
 
 
@@ -67,7 +67,7 @@ def test_the_longest_verdict_fits_its_room():
         rows[name] = -8_888_888_888.123456
     rows[["late", "confirmed", "outvoted", "used"]] = True, False, False, 0
     longest = Outcome(2e9 / 3, "", rows, np.zeros(0, np.int64), np.zeros(0, LOST), [])
-    assert len(VerdictJson(longest).array()) < verdict_json._ROW_BYTES - 100
+    assert len(verdict_array(longest)) < verdict_json._ROW_BYTES - 100
 
 
 def test_the_json_of_track_points_is_the_track_table():
@@ -107,11 +107,11 @@ def test_operators_share_a_verdict_and_each_is_shown_it_under_its_own_limit():
     page = Page(Query(0, dict.fromkeys(["fine", "any", "middling"], 0)), Excerpt(0))
     page.excerpt.extend(page.query, replace(tick, routes=routes, progress=progress))
     assert len(page.excerpt.parts[0].outcome.verdicts) == 4
-    share_out([page], Registry(), {})
-    (held,) = page.ticks
+    sheet, kinds = Sheet({0: page}, page.query.operators, Registry()), ("verdicts", "late")
     shown = {
-        name: [[row["resolution_km"] for row in spelled(held, name, kind)] for kind in (0, 1)]
-        for name in filter(held.share, sent)
+        name: [[row["resolution_km"] for row in spelled(sheet, name, kind)] for kind in kinds]
+        for name in sent
+        if events_of(sheet, name)
     }
     assert shown == {
         "fine": [[1, None, None], [None]],
@@ -131,9 +131,9 @@ def test_the_last_release_and_this_one_can_read_each_others_verdict_rows():
     excerpt = Excerpt(1, parts=[Part(1, earlier, make_tick(outcome([])).routes)])
     (part,) = decode_answer(pack(FORMAT, Answer("a", excerpt))).excerpt.parts
     unstated = dict.fromkeys(FROM_EDITION_3)
-    expected = [row | unstated for row in json.loads(VerdictJson(sent).array())]
+    expected = [row | unstated for row in json.loads(verdict_array(sent))]
     assert part.outcome.verdicts.dtype == VERDICT
-    assert json.loads(VerdictJson(part.outcome).array()) == expected
+    assert json.loads(verdict_array(part.outcome)) == expected
 
 
 @pytest.mark.parametrize("squeezed", [False, True])

@@ -1,40 +1,73 @@
-"""Older ticks of one shard, for the clients that the live feed has left behind.
+"""Older ticks of one shard, for the streams that the live feed has left behind.
 
-Clients tend to fall behind together, and a log can only be read whole. So they go as a convoy:
-one read serves all that are near each other, the rearmost go first, and the next read waits for
-those that are still sending the last. Those whose share of one tick fills a read go apart from the
-rest, which would otherwise keep to their pace.
+Streams tend to fall behind together, and a log can only be read whole. So they go in convoys: one
+read serves all that are near each other, the rearmost go first, and the next read waits for those
+that are still sending the last. Only those of a kind go together, so that none is held to the pace
+of a much larger operator or a much slower client. Convoys are read side by side.
 """
 
 import asyncio
 import math
+import weakref
 from collections import Counter
-from collections.abc import Callable
-from typing import Final, NamedTuple
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Final
 
-from skywatch.base.errors import FormatError
 from skywatch.cluster.registry import Registry
 from skywatch.core.intake.records import TICK_S
-from skywatch.live.delivery.excerpts import Part, Query, own_rows, size_of
+from skywatch.live.delivery.excerpts import Part, Query, Watermark, own_rows, size_of
 from skywatch.live.delivery.publisher import ANSWER_BYTES
 from skywatch.live.delivery.shards import READ_TICKS, ShardReader
-from skywatch.live.gateway.pages import Page, share_out
+from skywatch.live.gateway.sheets import Page, Sheet
 from skywatch.storage.log import Trimmed
 from skywatch.storage.log.reader import Ration
 
 NEAR_TICKS: Final = 2 * READ_TICKS
-"""A client waits for one that is up to this far behind it."""
-LEAST_PACE: Final = 2.0
-"""A client is waited for while it takes pages this many times as fast as they were made."""
-_GATHER_S: Final = 0.01
+"""A stream waits for one that is up to this far behind it, if it has as far to go itself."""
+PACES: Final = (8.0, 2.0, math.inf)
+"""By grade: a stream is waited for while it takes ticks this many times as fast as they came."""
+SPARE_S: Final = 2.0  # that it may lose at a time
+HELD_BYTES: Final = 48 << 20
+"""Of a shard's loads. A slow client keeps one for long, so the oldest is dropped and read again."""
+_GATHER_S, _LOOK_S = 0.01, 0.1
+_SPELLER: Final = ThreadPoolExecutor(1, "sheets")
 
 
-class _Want(NamedTuple):
-    operator: str
+class Rider:
+    """A stream, as the backlogs know it.
+
+    Its clock runs only while it waits for its client. Or a busy gateway would find them all slow.
+    """
+
+    def __init__(self, operator: str) -> None:
+        self.operator, self.grade = operator, 0
+        self._time, self._waited_s = asyncio.get_running_loop().time, 0.0
+        self._since: float | None = None
+
+    def clock(self) -> float:
+        return self._waited_s + (0.0 if self._since is None else self._time() - self._since)
+
+    def set_waiting(self, is_waiting: bool) -> None:
+        self._waited_s, self._since = self.clock(), self._time() if is_waiting else None
+
+
+@dataclass(eq=False)
+class Load:
+    """What one read brought. It has no sheet once that has been dropped."""
+
+    sheet: Sheet | None
+    last: int
+    watermark: Watermark
+
+
+@dataclass
+class _Want:
+    rider: Rider
     after: int
-    client: object
-    clock: Callable[[], float]
-    keeps_pace: bool = True
+    grade: int
+    spare_s: float
+    read: asyncio.Task[None] | None = None  # that is to serve it
     due: float = 0.0  # once it has been served: when, by its clock, it should ask again
 
 
@@ -42,43 +75,43 @@ class Backlog:
     def __init__(
         self,
         reader: ShardReader,
+        shard: int,
         registry: Registry,
         tick_s: float = TICK_S,
         far: Ration | None = None,
     ) -> None:
-        self.reader, self._registry, self._tick_s, self._far = reader, registry, tick_s, far
-        self.missed = 0
-        """The gateway was away until this entry. If its whole data centre was, the replica there is
-        behind too, and all its gateways would read across the links at once. So that is paced."""
-        self._waiting: dict[asyncio.Future[Page], _Want] = {}  # longest first
-        self._expected: dict[object, _Want] = {}  # by client
+        """A data centre that was away has an old replica too, and all its gateways would read
+        across the links at once. So `far` paces that."""
+        self.reader, self._shard, self._registry = reader, shard, registry
+        self._tick_s, self._far = tick_s, far
+        self._held = weakref.WeakKeyDictionary[Load, int]()  # with their bytes; the oldest first
+        self.end = math.inf  # the shard's last entry, if the feed has seen it
+        self._waiting: dict[asyncio.Future[Load], _Want] = {}
+        self._expected: dict[Rider, _Want] = {}
+        self._reading: dict[asyncio.Task[None], _Want] = {}  # with the rearmost that each serves
         self._large: set[str] = set()  # operators
-        self._serving: asyncio.Task[None] | None = None
+        self._serving: asyncio.TimerHandle | None = None
+        self._serving_in_s = math.inf
 
-    def page(
-        self,
-        operator: str,
-        after: int,
-        client: object = None,
-        clock: Callable[[], float] | None = None,
-    ) -> asyncio.Future[Page]:
-        """A page of what follows that entry, or `Trimmed`. Cancel it to leave the queue.
+    def load(self, rider: Rider, after: int) -> asyncio.Future[Load]:
+        """What follows that entry, or `Trimmed`. Cancel it to leave the queue.
 
-        A `client`, which is anything hashable, is expected to ask again until it is excused.
-        Its pace is judged by its own `clock`, which stops while this gateway keeps it waiting.
-        Or a busy gateway would find them all slow, and read the log again for each.
+        The rider is expected to ask again, until it is excused.
         """
-        loop, last = asyncio.get_running_loop(), self._expected.pop(client, None)
-        wanted: asyncio.Future[Page] = loop.create_future()
-        keeps_pace = not last or last.clock() <= last.due
-        self._waiting[wanted] = _Want(operator, after, client, clock or loop.time, keeps_pace)
+        spare_s = SPARE_S
+        if (last := self._expected.pop(rider, None)) and last.grade == rider.grade:
+            if (left_s := last.due - rider.clock()) >= 0:
+                spare_s = min(left_s, SPARE_S)
+            elif rider.grade + 1 < len(PACES):
+                rider.grade += 1
+        wanted: asyncio.Future[Load] = asyncio.get_running_loop().create_future()
+        self._waiting[wanted] = _Want(rider, after, rider.grade, spare_s)
         wanted.add_done_callback(self._leave)
-        if self._serving is None or self._serving.done():
-            self._serving = asyncio.create_task(self._serve())
+        self._serve_within(_GATHER_S)
         return wanted
 
-    def excuse(self, client: object) -> None:
-        self._expected.pop(client, None)
+    def excuse(self, rider: Rider) -> None:
+        self._expected.pop(rider, None)
 
     async def parts(self, operator: str, after: int, last: int) -> list[Part]:
         """The operator's rows up to that entry or further, less any that are trimmed."""
@@ -91,66 +124,83 @@ class Backlog:
                 after = trimmed.first - 1
         return parts
 
-    def _leave(self, wanted: asyncio.Future[Page]) -> None:
-        del self._waiting[wanted]
-        if not self._waiting and self._serving and wanted.cancelled():
-            self._serving.cancel()
-            self._serving = None
+    def _leave(self, wanted: asyncio.Future[Load]) -> None:
+        read = self._waiting.pop(wanted).read
+        if read and not any(want.read is read for want in self._waiting.values()):
+            read.cancel()
 
-    async def _serve(self) -> None:
-        while True:
-            await asyncio.sleep(_GATHER_S)
-            if not self._waiting:
-                return
-            if not (query := self._next_query()):
-                continue
-            try:
-                far = self._far if query.after < self.missed else None
-                self._hand_out(Page(query, await self.reader.read(query, far)))
-            except (Trimmed, FormatError) as error:
-                for wanted, want in self._waiting.items():
-                    if want.after == query.after and not wanted.done():
-                        wanted.set_exception(error)
+    def _serve_within(self, seconds: float) -> None:
+        if seconds < self._serving_in_s:
+            if self._serving:
+                self._serving.cancel()
+            self._serving = asyncio.get_running_loop().call_later(seconds, self._serve)
+            self._serving_in_s = seconds
 
-    def _hand_out(self, page: Page) -> None:
-        served = {
-            wanted: want
-            for wanted, want in self._waiting.items()
-            if page.query.operators.get(want.operator, math.inf) <= want.after <= page.last
-            and not wanted.done()
-        }
-        share_out([page], self._registry, Counter(want.operator for want in served.values()))
-        self._note_sizes(page)
-        allowed_s = (page.last - page.query.after) * self._tick_s / LEAST_PACE
-        for wanted, want in served.items():
-            wanted.set_result(page)
-            if want.client:
-                due = want.clock() + allowed_s
-                self._expected[want.client] = want._replace(after=page.last, due=due)
+    def _serve(self) -> None:
+        self._serving_in_s = math.inf
+        while convoy := self._next_convoy():
+            read = asyncio.create_task(self._read(convoy))
+            self._reading[read] = convoy[0]
+            read.add_done_callback(self._end_read)
+            for want in convoy:
+                want.read = read
+        if self._waiting:  # those that they wait for may be late, or may leave
+            self._serve_within(_LOOK_S)
 
-    def _note_sizes(self, page: Page) -> None:
+    def _next_convoy(self) -> list[_Want]:
+        """The rearmost that waits for no other, and those that would wait for it."""
+        free = [want for wanted, want in self._waiting.items() if not (want.read or wanted.done())]
+        free.sort(key=lambda want: want.after)
+        coming = (
+            want
+            for rider, want in self._expected.items()
+            if PACES[rider.grade] < math.inf and rider.clock() < want.due
+        )
+        awaited = {(self._kind(w), w.after) for w in (*coming, *self._reading.values())}
+        for first in {(self._kind(w), w.after): w for w in free}.values():
+            if not any(self._waits_for(first, *each) for each in awaited):
+                return [w for w in free if self._waits_for(w, self._kind(first), first.after)]
+        return []
+
+    def _kind(self, want: _Want) -> tuple[bool, int]:
+        return want.rider.operator in self._large, want.rider.grade
+
+    def _waits_for(self, want: _Want, kind: tuple[bool, int], after: int) -> bool:
+        near = min(max(self.end - want.after, 0), NEAR_TICKS)
+        return want.after - near <= after <= want.after and self._kind(want) == kind
+
+    async def _read(self, convoy: list[_Want]) -> None:
+        """An operator's rearmost stream counts. Any stream that the page suits is served."""
+        query = Query(convoy[0].after, {w.rider.operator: w.after for w in reversed(convoy)})
+        page = Page(query, await self.reader.read(query, self._far))
+        making = {self._shard: page}, query.operators, self._registry
+        sheet = await asyncio.get_running_loop().run_in_executor(_SPELLER, Sheet, *making)
+        while self._held and sum(self._held.values()) + sheet.size > HELD_BYTES:
+            (oldest := next(iter(self._held))).sheet = None
+            del self._held[oldest]
+        self._held[load := Load(sheet, page.excerpt.last, page.excerpt.watermark)] = sheet.size
+        self._note_sizes(page, Counter(want.rider.operator for want in convoy))
+        for wanted, want in self._waiting.items():
+            rider = want.rider
+            is_covered = query.operators.get(rider.operator, math.inf) <= want.after <= load.last
+            if is_covered and not wanted.done():
+                wanted.set_result(load)
+                allowed_s = (load.last - query.after) * self._tick_s / PACES[rider.grade]
+                due = rider.clock() + want.spare_s + allowed_s
+                self._expected[rider] = _Want(rider, load.last, rider.grade, 0.0, due=due)
+
+    def _end_read(self, read: asyncio.Task[None]) -> None:
+        after, error = self._reading.pop(read).after, not read.cancelled() and read.exception()
+        for wanted, want in self._waiting.items():
+            if want.read is read:
+                want.read = None
+                if error and want.after == after and not wanted.done():
+                    wanted.set_exception(error)
+
+    def _note_sizes(self, page: Page, streams: Counter[str]) -> None:
+        """An operator is large if its streams' shares of one tick fill half an answer."""
         for part in page.excerpt.parts[-1:]:
             row_bytes = size_of(part.outcome) / max(len(part.outcome.verdicts), 1)
-            for operator, rows in own_rows(part.routes.verdicts, page.query.operators).items():
-                is_large = len(rows) * row_bytes > ANSWER_BYTES / 2
+            for operator, rows in own_rows(part.routes.verdicts, streams).items():
+                is_large = streams[operator] * len(rows) * row_bytes > ANSWER_BYTES / 2
                 (self._large.add if is_large else self._large.discard)(operator)
-
-    def _next_query(self) -> Query | None:
-        """For the client that has waited longest, of those that wait for no other."""
-        large = self._large
-        awaited = {
-            (want.operator in large, want.after)
-            for want in self._expected.values()
-            if want.keeps_pace and want.clock() < want.due
-        }
-        for first in self._waiting.values():
-            kind, least = first.operator in large, first.after - NEAR_TICKS
-            if not any(own == kind and least <= after <= first.after for own, after in awaited):
-                near = [
-                    (want.operator, want.after)
-                    for want in self._waiting.values()
-                    if want.after >= least and (want.operator in large) == kind
-                ]
-                operators = dict(sorted(near, reverse=True))  # an operator's rearmost client counts
-                return Query(min(operators.values()), operators)
-        return None

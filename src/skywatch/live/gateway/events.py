@@ -1,38 +1,24 @@
 """Server-sent events, and the ids that let any gateway carry on a verdict stream."""
 
 import re
-from typing import Final, NamedTuple, TypeAlias
+from typing import TypeAlias
+
+import numpy as np
 
 from skywatch.cluster.config import Layout
 from skywatch.formats.steps import Position
+from skywatch.live.gateway.framing import LETTERS, NUMBER, head_bytes, write_id
 
 Text: TypeAlias = bytes | memoryview
 
-KINDS: Final = (b"verdicts", b"late", b"lost", b"no_fix", b"tracks")
-"""The events that one tick can make, in the order in which they are sent."""
-DATA_BYTES: Final = 56 << 10
-"""An event's data is no longer, since many clients take no line or event of over 64 KiB."""
-_LETTERS: Final = ("", "v", "l", "g", "n")  # by how many of those have been sent
 _ID = re.compile(
     r"(\w+)\.(\d{1,6})((?:\.\d{1,15}[vlgn]?(?:_[1-9]\d{0,8})?)+)(?:~(\d{1,15}))?", re.ASCII
 )
 _CLUSTER_CHARACTERS = 4
 
 
-def event_head(kind: bytes, event_id: bytes) -> bytes:
-    """What comes before its data. A blank line ends it."""
-    return b"event: %b\nid: %b\ndata: " % (kind, event_id)
-
-
 def event(kind: bytes, event_id: bytes, data: bytes) -> bytes:
-    return b"%b%b\n\n" % (event_head(kind, event_id), data)
-
-
-class Begun(NamedTuple):
-    """How much of a tick has been sent."""
-
-    kinds: int = 0
-    items: int = 0  # of the next kind
+    return b"event: %b\nid: %b\ndata: %b\n\n" % (kind, event_id, data)
 
 
 class Place:
@@ -48,9 +34,8 @@ class Place:
 
     def __init__(self, layout: Layout, position: Position, since: float = 0.0) -> None:
         self._cluster = layout.cluster_id[:_CLUSTER_CHARACTERS]
-        self.position = position
         self.since = since  # ticks that were issued before this are passed over
-        self.begun: dict[int, Begun] = {}  # the next tick, by shard
+        self.move_to(position)
 
     @classmethod
     def parse(cls, layout: Layout, event_id: str) -> "Place | None":
@@ -61,20 +46,30 @@ class Place:
         position = Position(generation, [int(number) for number, *_ in shards])
         place = cls(layout, position, int(match[4] or 0) / 1000)
         for shard, (_, letter, items) in enumerate(shards):
-            if letter or items:
-                place.begun[shard] = Begun(_LETTERS.index(letter), int(items or 0))
+            place.sent[1:, shard] = LETTERS.index(letter), int(items or 0)
         known = layout.shard_counts[generation : generation + 1] == [len(shards)]
         return place if known and match[1] == place._cluster else None
 
+    @property
+    def numbers(self) -> list[int]:
+        """By shard, the last entry that has been sent whole."""
+        numbers: list[int] = self.sent[NUMBER].tolist()
+        return numbers
+
+    def has_begun(self, shard: int) -> bool:
+        """Whether a part of its next tick has been sent."""
+        return bool(self.sent[1:, shard].any())
+
+    def move_to(self, position: Position) -> None:
+        self.generation, shards = position.generation, len(position.numbers)
+        self.prefix = f"{self._cluster}.{self.generation}".encode()
+        self.sent = np.array([position.numbers, [0] * shards, [0] * shards], np.int64)
+        self._id = np.empty(head_bytes(shards), np.uint8)
+
     def advance(self, shard: int, number: int) -> None:
         """Everything up to that entry has been sent."""
-        if number > self.position.numbers[shard]:
-            self.position.numbers[shard] = number
-            self.begun.pop(shard, None)
+        if number > self.sent[NUMBER, shard]:
+            self.sent[:, shard] = number, 0, 0
 
     def id(self) -> bytes:
-        shards = [*map(str, self.position.numbers)]
-        for shard, (kinds, items) in self.begun.items():
-            shards[shard] += _LETTERS[kinds] + (f"_{items}" if items else "")
-        since = f"~{round(self.since * 1000)}" if self.since else ""
-        return f"{self._cluster}.{self.position.generation}.{'.'.join(shards)}{since}".encode()
+        return self._id[: write_id(self._id, self.prefix, self.sent, self.since)].tobytes()

@@ -6,8 +6,10 @@ It works in rounds: gather the shards' answers, share them out, and wake the str
 import asyncio
 import contextlib
 import math
-from collections import Counter, deque
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import accumulate
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -28,7 +30,8 @@ from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.heard import Heard, Places, heard
 from skywatch.live.gateway.limits import limited
-from skywatch.live.gateway.pages import Page, share_out
+from skywatch.live.gateway.sheets import Page, Sheet
+from skywatch.live.gateway.turns import Turns
 from skywatch.storage.log import Log
 
 LONGEST_ROUND_S: Final = 0.47
@@ -36,11 +39,13 @@ LONGEST_ROUND_S: Final = 0.47
 STALL_S: Final = 2.0
 KEEP_S: Final = 12.0
 SEND_S: Final = 3.0
-"""A page is sent from for this long. A client that is further behind is served from a backlog."""
+"""A round is sent from for this long. A client that is further behind is served from a backlog."""
 LEAD_S: Final = 1.0  # gateways that do equally well can be this far apart
 _GATHER_S: Final = 0.2  # from a round's first answer; a slower shard's goes into the next
 _EARLY_S, _BETWEEN_QUERIES_S = 0.2, 0.15
 _SKIP_S: Final = 20.0  # further behind, the feed goes to the newest tick and leaves a backlog
+_ROUND_BYTES: Final = 6 << 20  # of rows; the heap would not keep a larger sheet's memory
+_MOST_ROUNDS: Final = 100
 _WATCH_S: Final = 30.0
 _FIRST_STANDS_S: Final = 10.0
 
@@ -50,58 +55,39 @@ class Ring:
 
     def __init__(self, last: int) -> None:
         self.pages: deque[Page] = deque()
-        self.last, self.added = last, 0
-        self.newest: Page | None = None
-        self.now = self.issued = 0.0
+        self.last, self.watermark = last, UNKNOWN
         self.due = 0.0  # when to ask for the next, by the event loop's clock
-        self.successors = 0
 
     def add(self, page: Page, *, is_watched: bool) -> None:
-        """Unless some operator is watched, old pages keep only their watermarks."""
-        self.pages.append(page)
-        self.newest, self.added = page, self.added + 1
-        self.last, (self.now, self.issued) = page.last, (page.watermark.now, page.watermark.issued)
-        self.successors = page.watermark.successors
-        while self.pages[0].watermark.issued < self.issued - KEEP_S:
+        """Unless some operator is watched, it keeps only the watermark."""
+        self.last, self.watermark = page.excerpt.last, page.excerpt.watermark
+        bare = Page(Query(page.query.after), Excerpt(self.last, self.watermark))
+        self.pages.append(page if is_watched else bare)
+        while self.pages[0].excerpt.watermark.issued < self.watermark.issued - KEEP_S:
             self.pages.popleft()
-        for each in reversed(self.pages):
-            if each.ticks is None:
-                break
-            if each.watermark.issued < self.issued - SEND_S:
-                each.ticks = None
-                if not is_watched:
-                    each.query, each.excerpt = Query(each.query.after), Excerpt(each.last)
-
-    def after(self, operator: str, number: int) -> Page | None:
-        """The page with what follows that entry, if it still holds the operator's rows.
-
-        A client that is level or ahead gets the newest, for its time.
-        """
-        if number >= self.last:
-            return self.newest
-        for page in reversed(self.pages):
-            if page.query.after <= number:
-                return page if page.ticks is not None and page.covers(operator, number) else None
-        return None
 
 
-class Follower(NamedTuple):
+class Round(NamedTuple):
+    """What some shards answered, and where all of them then stood."""
+
+    sheet: Sheet
+    generation: int
+    numbers: list[int]
+    watermarks: list[Watermark]
+
+
+@dataclass(slots=True)
+class Follower:
     operator: str
     news: asyncio.Event  # set as each round ends
+    needs: int = 0  # no round before this one
 
 
-class _Summary(NamedTuple):
-    """Of the rings, which every stream asks about several times a second."""
-
-    oldest: float = 0.0  # of their `issued`
-    newest: float = 0.0
-    through: float = 0.0
-    ticked_through: float = 0.0  # among those that have ticked
-
-    @classmethod
-    def of(cls, rings: list[Ring]) -> "_Summary":
-        issued, through = [ring.issued for ring in rings], [ring.now for ring in rings]
-        return cls(min(issued), max(issued), min(through), min(filter(None, through), default=0.0))
+def least(shards: Sequence[Watermark]) -> Watermark:
+    """What holds for all of them."""
+    lacking = [runs for each in shards if each.overdue for runs in each.lacking or [EVERYWHERE]]
+    now, issued = min(each.now for each in shards), min(each.issued for each in shards)
+    return Watermark(now, issued, any(each.partial for each in shards), 0, bool(lacking), lacking)
 
 
 class Feed:
@@ -111,14 +97,16 @@ class Feed:
         self.following: dict[Place, Follower] = {}  # the open verdict streams
         self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
         self._backlogs: dict[str, Backlog] = {}
-        self.catching_up = asyncio.Lock()  # so that live streams and new connections come first
-        self._far = Ration(self._neighbours)
+        self.turns, self._far = Turns(), Ration(self._neighbours)
         self._firsts: dict[str, tuple[float, asyncio.Task[int]]] = {}  # by log; when, and which
         self.elsewhere = 0.0  # the furthest `judged_through` that another gateway has told of
-        self.sent_after_s: list[float] = []  # each tick's age, as a stream sent it in this round
+        self.sent_after_s: list[float] = []  # each sheet's age, as a stream sent it in this round
         self.generation = 0
         self.rings: list[Ring] = []
-        self._summary = _Summary()
+        self.rounds: dict[int, Round] = {}  # by rising number
+        self.next_round = 0
+        self.newest = [UNKNOWN]  # each shard's watermark; never changed in place
+        self._least, self._issued = UNKNOWN, 0.0  # of those; every stream asks for these often
         self._sealed: dict[int, list[Ring]] = {}  # by generation, until their ticks are old
         self._before: dict[tuple[int, int], int] = {}  # last ticks of shards sealed as it began
         self._began, self._tick_s = self.now(), node.newest_layout.tick_s
@@ -130,14 +118,12 @@ class Feed:
             if any(ends):
                 break
         self._begin(Position(generation, [max(end - 1, 0) for end in ends]))  # it may be a seal
-        for shard, end in enumerate(ends):
-            self.backlog(generation, shard).missed = end
         if generation and min(ends) < KEEP_S / TICK_S:
             for shard in range(self._node.newest_layout.shard_counts[generation - 1]):
                 self._before[generation - 1, shard] = await self._end(generation - 1, shard) - 1
 
     async def follow(self) -> None:
-        asking: dict[Ring, asyncio.Task[Page]] = {}
+        asking: dict[int, asyncio.Task[Page]] = {}  # by shard
         clock = asyncio.get_running_loop().time
         async with asyncio.TaskGroup() as group:
             while True:
@@ -145,21 +131,23 @@ class Feed:
                 self._tick_s = self._node.newest_layout.tick_s
                 self._watched = {name: end for name, end in self._watched.items() if end > now}
                 for shard, ring in enumerate(self.rings):
-                    if ring not in asking and not ring.successors:
-                        asking[ring] = group.create_task(self._ask(shard))
+                    if shard not in asking and not ring.watermark.successors:
+                        asking[shard] = group.create_task(self._ask(shard))
                 await asyncio.wait(
                     asking.values(), timeout=LONGEST_ROUND_S, return_when=asyncio.FIRST_COMPLETED
                 )
                 gather_s = min(self._tick_s / 2, _GATHER_S, ends - clock())
                 await asyncio.wait(asking.values(), timeout=gather_s)
-                pages = {r: asking.pop(r).result() for r in [*asking] if asking[r].done()}
+                pages = {s: asking.pop(s).result() for s in [*asking] if asking[s].done()}
                 self._end_round(pages)
 
     def backlog(self, generation: int, shard: int) -> Backlog:
         node, log = self._node, shard_log(generation, shard)
         if log not in self._backlogs:
             reader = ShardReader(node.store, log, node.machine)
-            self._backlogs[log] = Backlog(reader, node.registry, node.layout.tick_s, self._far)
+            self._backlogs[log] = Backlog(
+                reader, shard, node.registry, node.layout.tick_s, self._far
+            )
         return self._backlogs[log]
 
     async def first(self, log: Log) -> int:
@@ -188,27 +176,34 @@ class Feed:
     def end(self) -> Position:
         return Position(self.generation, [ring.last for ring in self.rings])
 
-    def watermarks(self, position: Position) -> list[Watermark]:
+    def watermarks(self, place: Place) -> list[Watermark]:
         """For each shard, the newest that it had surely reached there."""
-        if position.generation != self.generation:
-            return [UNKNOWN] * len(position.numbers)
+        if place.generation != self.generation:
+            return [UNKNOWN] * len(place.numbers)
         return [
-            next((page.watermark for page in reversed(ring.pages) if page.last <= number), UNKNOWN)
-            for ring, number in zip(self.rings, position.numbers, strict=True)
+            next((e.watermark for _, e in reversed(ring.pages) if e.last <= number), UNKNOWN)
+            for ring, number in zip(self.rings, place.numbers, strict=True)
         ]
+
+    def round_after(self, operator: str, generation: int, shard: int, number: int) -> int | None:
+        """The round with the operator's rows that follow that entry, if one is still here."""
+        for at, each in self.rounds.items():
+            if each.generation == generation and each.numbers[shard] > number:
+                return at if each.sheet.covers(operator, shard, number) else None
+        return None
 
     def issued(self) -> float:
         """When the newest tick here was issued."""
-        return self._summary.newest
+        return self._issued
 
     def judged_through(self) -> float:
         """The watermark of the slowest shard."""
-        return self._summary.through
+        return self._least.now
 
     def silent_s(self) -> float:
         """For how long this gateway has had nothing new from the quietest shard."""
         now = self.now()
-        return max(now - self._summary.oldest, self._summary.newest - now)
+        return max(now - self._least.issued, self._issued - now)
 
     def stalled(self) -> bool:
         return self.silent_s() > STALL_S
@@ -221,14 +216,14 @@ class Feed:
 
     def lag_s(self) -> float:
         """How far behind the slowest shard is, among those that have ticked."""
-        return self.now() - self._summary.ticked_through if self._summary.ticked_through else 0.0
+        return max((self.now() - each.now for each in self.newest if each.now), default=0.0)
 
     def heard(
-        self, operator: str | None, sent: Iterable[Watermark] | None = None, late_s: float = 0.0
+        self, operator: str | None, sent: list[Watermark] | None = None, late_s: float = 0.0
     ) -> Heard:
         """In its region, or with None anywhere. A stream gives what it has `sent` of each shard,
         and for how long that will yet be on its way."""
-        sent = sent or (ring.newest.watermark if ring.newest else UNKNOWN for ring in self.rings)
+        sent = [self._least] if sent is None or sent is self.newest else sent
         own = self._node.registry.all_operators.get(operator) if operator else None
         place = self._places.of(own) if own else EVERYWHERE
         through, delayed, partial, unlooked = heard(sent, place, self.now() + late_s)
@@ -245,72 +240,101 @@ class Feed:
         """Not those whose streams are so far behind that the page would be dropped unsent."""
         near = self.rings[shard].last - SEND_S / self._tick_s
         return self._watched.keys() | {
-            operator
-            for place, (operator, _) in self.following.items()
-            if place.position.generation != self.generation or place.position.numbers[shard] >= near
+            each.operator
+            for place, each in self.following.items()
+            if each.needs == self.next_round
+            or place.generation != self.generation
+            or place.numbers[shard] >= near
         }
 
     async def _ask(self, shard: int) -> Page:
         """It asks just before a tick is due, and the writer answers once it has committed that."""
         ring, node, clock = self.rings[shard], self._node, asyncio.get_running_loop().time
         await asyncio.sleep(ring.due - clock())
-        backlog, page = self.backlog(self.generation, shard), None
-        while not page:  # what was asked before an outage is not what is wanted after it
-            far_behind = ring.pages and self.now() - ring.issued > _SKIP_S
+        backlog, excerpt = self.backlog(self.generation, shard), None
+        issued = ring.watermark.issued
+        while not excerpt:  # what was asked before an outage is not what is wanted after it
+            far_behind = ring.pages and self.now() - issued > _SKIP_S
             operators = {} if far_behind else dict.fromkeys(self._operators(shard), ring.last)
-            query, asked = Query(ring.last, operators, known=ring.issued * bool(operators)), clock()
+            query, asked = Query(ring.last, operators, known=issued * bool(operators)), clock()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_SKIP_S):
-                    page = Page(query, await backlog.reader.read(query))
-        if far_behind:
-            backlog.missed = page.last
-        if not page.excerpt.more:
+                    excerpt = await backlog.reader.read(query)
+        backlog.end = excerpt.last
+        if not excerpt.more:
             ring.due = asked + (_BETWEEN_QUERIES_S if operators else LONGEST_ROUND_S)
-            if operators and page.watermark.issued > ring.issued:
+            if operators and excerpt.watermark.issued > issued:
                 early_s = _EARLY_S + node.store.bus.round_trip_s
                 ring.due = max(ring.due, clock() + self._tick_s - early_s)
-        return page
+        return Page(query, excerpt)
 
-    def _end_round(self, pages: dict[Ring, Page]) -> None:
-        readers = Counter(operator for operator, _ in self.following.values())
-        share_out(pages.values(), self._node.registry, readers)
-        for ring, page in pages.items():
-            ring.add(page, is_watched=bool(self._watched))
+    def _end_round(self, pages: dict[int, Page]) -> None:
+        self._drop_rounds()
         issued = (part.outcome.issued for page in pages.values() for part in page.excerpt.parts)
         DELIVERY.observe("gateway", [self.now() - each for each in issued])
         DELIVERY.observe("client", self.sent_after_s)
         self.sent_after_s.clear()
+        while pages:
+            sizes = accumulate((page.excerpt.size for page in pages.values()), initial=0)
+            shards = [s for s, size in zip(pages, sizes, strict=False) if size < _ROUND_BYTES]
+            self._add_round({shard: pages.pop(shard) for shard in shards})
         since = self.now() - KEEP_S
-        self._sealed = {g: r for g, r in self._sealed.items() if max(e.issued for e in r) > since}
-        if all(ring.successors for ring in self.rings):
+        for generation, rings in [*self._sealed.items()]:
+            if all(ring.watermark.issued <= since for ring in rings):
+                del self._sealed[generation]
+        if successors := min(ring.watermark.successors for ring in self.rings):
             self._sealed[self.generation] = self.rings
-            self._begin(self.end().successor(self.rings[0].successors))
-        self._summary = _Summary.of(self.rings)
-        for _, news in self.following.values():
-            news.set()
+            self._begin(self.end().successor(successors))
+        for each in self.following.values():
+            each.news.set()
         self.round_ended.set_result(None)
         self.round_ended = asyncio.get_running_loop().create_future()
+
+    def _add_round(self, pages: dict[int, Page]) -> None:
+        for shard, page in pages.items():
+            self.rings[shard].add(page, is_watched=bool(self._watched))
+        asked = set[str]().union(*(page.query.operators for page in pages.values()))
+        readers = asked.intersection(each.operator for each in self.following.values())
+        sheet, end = Sheet(pages, readers, self._node.registry), self.end()
+        self._sum_up()
+        self.rounds[self.next_round] = Round(sheet, end.generation, end.numbers, self.newest)
+        self.next_round += 1
+
+    def _drop_rounds(self) -> None:
+        """Those that every stream has sent, and those that some shard has left behind."""
+        needed = min((each.needs for each in self.following.values()), default=self.next_round)
+        for at, each in [*self.rounds.items()]:
+            pairs = zip(self.newest, each.watermarks, strict=False)
+            is_old = any(now.issued > then.issued + SEND_S for now, then in pairs)
+            if at >= max(needed, self.next_round - _MOST_ROUNDS) and not is_old:
+                break
+            del self.rounds[at]
 
     async def _recent(
         self, ring: Ring, backlog: Backlog, operator: str, seconds: float
     ) -> list[Part]:
         since = self.now() - seconds
-        pages = [page for page in ring.pages if page.watermark.issued >= since]
+        pages = [page for page in ring.pages if page.excerpt.watermark.issued >= since]
         if not pages:
             return []
         if len(pages) == len(ring.pages):  # the ring is too young to know where that time begins
             after = max(ring.last - round(seconds / TICK_S), 0)
-        elif all(page.covers(operator, page.query.after) for page in pages):
+        elif all(page.after(operator) <= page.query.after for page in pages):
             return [part for page in pages for part in page.excerpt.parts]
         else:
             after = pages[0].query.after
-        return await backlog.parts(operator, after, pages[-1].last)
+        return await backlog.parts(operator, after, pages[-1].excerpt.last)
 
     async def _end(self, generation: int, shard: int) -> int:
         return await (await self._node.store.log(shard_log(generation, shard))).last_hint()
 
     def _begin(self, start: Position) -> None:
         self.generation, self.rings = start.generation, [*map(Ring, start.numbers)]
+        self._sum_up()
+
+    def _sum_up(self) -> None:
+        self.newest = [ring.watermark for ring in self.rings]
+        self._least, self._issued = least(self.newest), max(each.issued for each in self.newest)
 
 
 def _own(part: Part, operator: str) -> Outcome:

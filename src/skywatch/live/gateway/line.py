@@ -19,7 +19,6 @@ from skywatch.live.gateway.events import Text
 MAX_BLOCKED_S = 60.0
 """A client that takes nothing for this long is cut off. It loses nothing if it resumes."""
 _FRAMING_BYTES: Final = 40  # a chunk's and a TLS record's, at most
-_LARGE_BYTES: Final = 16 << 10
 _TCP_THIN_LINEAR_TIMEOUTS: Final = 16
 PADDED_BYTES_S: Final = 5500
 """A second stock nginx passes on only full buffers of 4 KiB. This fills one in three heartbeats."""
@@ -46,14 +45,9 @@ class Line:
         self._set(socket.TCP_USER_TIMEOUT, round(1000 * MAX_BLOCKED_S))
 
     async def send(self, parts: Sequence[Text]) -> None:
-        """Whole events. They are framed here, since aiohttp would copy them once more for that.
-
-        Streams wake together, and a large write empties the cache. So all are polled before it.
-        """
+        """Whole events. They are framed here, since aiohttp would copy them once more for that."""
         if not (size := sum(map(len, parts))):
             return
-        if size > _LARGE_BYTES:
-            await asyncio.sleep(0)
         if not self._transport or self._transport.is_closing():
             raise ConnectionResetError
         if self._is_chunked:

@@ -16,7 +16,7 @@ from skywatch.live.delivery import answers
 from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.delivery.heartbeat import Heartbeats
 from skywatch.live.delivery.saved import SavedAlerts
-from skywatch.live.gateway import track_json
+from skywatch.live.gateway import sheets, track_json
 from skywatch.live.gateway.addresses import Addresses
 from skywatch.live.gateway.app import make_app
 from skywatch.live.gateway.census import count_receivers
@@ -26,7 +26,6 @@ from skywatch.live.gateway.index import INDEX
 from skywatch.live.gateway.marks import Marks
 from skywatch.live.gateway.pulse import Pulse
 from skywatch.live.gateway.rivals import Rivals
-from skywatch.live.gateway.verdict_json import VerdictJson
 
 IDLE_CONNECTION_S = 30.0
 """A connection is closed if it takes longer over the head of its first request, or of its next."""
@@ -36,7 +35,7 @@ def warm() -> None:
     verdict_table()
     answers.warm()
     track_json.warm()
-    VerdictJson(answers.NOTHING).array()
+    sheets.warm()
 
 
 async def run(node: Node) -> None:

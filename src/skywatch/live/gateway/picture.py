@@ -18,7 +18,7 @@ from skywatch.live.gateway import geojson
 from skywatch.live.gateway.encoding import no_fix_objects
 from skywatch.live.gateway.gateway import GATEWAY, json_response
 from skywatch.live.gateway.queue import Queue
-from skywatch.live.gateway.verdict_json import VerdictJson
+from skywatch.live.gateway.verdict_json import verdict_array
 
 STANDS_S = 10.0
 """A verdict or a track point stands this long, unless a later one replaces it."""
@@ -104,7 +104,7 @@ def _newest_points(outcomes: Sequence[Outcome], since: float) -> list[dict[str, 
 
 
 def _without_fix(outcomes: Sequence[Outcome], since: float) -> list[dict[str, Any]]:
-    newest = {each["aircraft"]: each for outcome in outcomes for each in no_fix_objects(outcome)}
+    newest = {each["aircraft"]: each for each in no_fix_objects(*outcomes)}
     return [each for each in newest.values() if each["state"] == "no_fix" and each["time"] >= since]
 
 
@@ -118,5 +118,5 @@ def _latest(outcomes: Sequence[Outcome], since: float) -> list[dict[str, Any]]:
     chosen[rows[newest]] = True
     ends = np.cumsum([len(outcome.verdicts) for outcome in outcomes], dtype=int)
     picks = zip(outcomes, map(np.flatnonzero, np.split(chosen, ends)), strict=False)
-    arrays = (VerdictJson(with_verdicts(each, own)).array() for each, own in picks if len(own))
+    arrays = (verdict_array(with_verdicts(each, own)) for each, own in picks if len(own))
     return [row for each in arrays for row in msgspec.json.decode(each, type=list[dict[str, Any]])]

@@ -29,14 +29,14 @@ async def parse_place(gateway: Gateway, event_id: str) -> Place:
 
 async def settle_place(gateway: Gateway, place: Place) -> None:
     """Refuse a place that the logs have dropped, or have never reached."""
-    shards = range(len(place.position.numbers))
+    shards = range(len(place.numbers))
     await asyncio.gather(*(_settle_shard(gateway, place, shard) for shard in shards))
 
 
 async def _settle_shard(gateway: Gateway, place: Place, shard: int) -> None:
-    feed, generation = gateway.feed, place.position.generation
-    after = place.position.numbers[shard]
-    begun = after + (shard in place.begun)
+    feed, generation = gateway.feed, place.generation
+    after = place.numbers[shard]
+    begun = after + place.has_begun(shard)
     log = await gateway.node.store.log(shard_log(generation, shard))
     ways = partial(_in_feed, feed, generation, shard, begun), partial(_is_tick, log, begun)
     if not await first_answer((way() for way in ways), stagger_s=0):

@@ -140,7 +140,7 @@ def _copy(_context: Any, out: Any, at: Any, text: Any) -> Any:
     def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> None:
         source = context.make_array(text)(context, builder, arguments[2])
         address = _address(context, builder, out, *arguments[:2])
-        cgutils.raw_memcpy(builder, address, source.data, source.nitems, 1)
+        cgutils.raw_memmove(builder, address, source.data, source.nitems, 1)
 
     if text.layout != "C" or text.dtype != types.uint8:
         return None

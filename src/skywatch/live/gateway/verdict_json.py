@@ -1,15 +1,10 @@
 """The rows of `verdict_table` as JSON, in compiled code. A test holds the two alike."""
 
 import math
-import operator
-import sys
-from collections.abc import Sequence
-from typing import TypeAlias
 
 import msgspec
 import numpy as np
 
-from skywatch.base.cache import LINE, prefetch
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.core.engine.judging.fingerprint.rivals import FINEST_KM
 from skywatch.core.engine.outcome import UNTOLD, Outcome, TimeBasis, Verdict, VerdictRow
@@ -24,78 +19,44 @@ from skywatch.live.gateway.spelling import (
     put_unsigned,
 )
 
-_ROW_BYTES, _ID_BYTES = 880, 21  # at most, besides `issued` and a model's name
-
-Piece: TypeAlias = tuple[bytes | memoryview, int]
-"""Some items of a JSON array, without its brackets, and how many they are."""
+_ROW_BYTES, _ID_BYTES = 880, 21  # at most, besides a model's name
 
 
-class VerdictJson:
-    """One tick's verdicts. Each is spelled only when it is sent, so its bytes are in the cache."""
+def most_bytes(outcome: Outcome) -> int:
+    """Of its verdicts' JSON. A letter of the model's name may take six."""
+    row_bytes = _ROW_BYTES + 6 * len(outcome.model)
+    return len(outcome.verdicts) * row_bytes + len(outcome.receptions) * _ID_BYTES
 
-    def __init__(self, outcome: Outcome) -> None:
-        rows = np.ascontiguousarray(outcome.verdicts)
-        issued, model = map(msgspec.json.encode, (float(outcome.issued), outcome.model))
-        self._count, self._row_bytes = len(rows), _ROW_BYTES + len(issued) + len(model)
-        self._longest = self._row_bytes + _ID_BYTES * int(rows["used"].max(initial=0))
-        self._tick = (
-            rows,
-            np.ascontiguousarray(outcome.receptions),
-            rows["used"].cumsum(dtype=np.int64),
-            frame_bytes(rows["head"], rows["body"]),
-            np.frombuffer(issued, np.uint8),
-            np.frombuffer(model, np.uint8),
-            int(outcome.issued),
-        )
 
-    def pieces(
-        self, rows: Array, starts: Sequence[int], stops: Sequence[int], most_bytes: int
-    ) -> list[Piece]:
-        """Returns the start of each run of `rows`: those that surely fit, and at least one.
+def write_verdicts(out: Array, at: int, ends: Array, outcome: Outcome) -> int:
+    """Those for which `ends` is not zero, each with a comma. It gets where each one ends."""
+    rows, ids = map(np.ascontiguousarray, (outcome.verdicts, outcome.receptions))
+    issued, model = map(msgspec.json.encode, (float(outcome.issued), outcome.model))
+    frames = frame_bytes(rows["head"], rows["body"])
+    return _write_verdicts(out, at, ends, rows, ids, frames, issued, model, int(outcome.issued))
 
-        The runs are in rising order. One that is repeated goes on from the rows that have fitted.
-        """
-        sizes = [*map(operator.sub, stops, starts)]
-        room = min(most_bytes, max(sizes) * self._longest)
-        total = min(len(sizes) * max(room, self._longest), sum(sizes) * self._longest)
-        out, runs = np.empty(total, np.uint8), np.array((starts, stops, stops), np.int64)
-        _write_runs(out, room - self._row_bytes, rows, runs, *self._tick)
-        text, (begins, counts, ends) = out.data, runs.tolist()
-        return [(text[a:b], count) for a, b, count in zip(begins, ends, counts, strict=True)]
 
-    def array(self) -> bytes:
-        rows = np.arange(self._count, dtype="u4")
-        ((every, _),) = self.pieces(rows, [0], [self._count], sys.maxsize)
-        return b"".join([b"[", every, b"]"])
+def verdict_array(outcome: Outcome) -> bytes:
+    out, every = np.empty(most_bytes(outcome), np.uint8), np.ones(len(outcome.verdicts), np.int64)
+    return b"[%b]" % out[: write_verdicts(out, 0, every, outcome)][:-1].tobytes()
 
 
 @kernel
-def _write_runs(
+def _write_verdicts(
     out: Array,
-    room: int,
-    picked: Array,
-    runs: Array,
-    rows: Array,
-    used: Array,
+    at: int,
     ends: Array,
+    rows: Array,
+    ids: Array,
     frames: Array,
-    issued: Array,
-    model: Array,
+    issued: bytes,
+    model: bytes,
     second: int,
-) -> None:
-    """A column of `runs` holds where a run of `picked` starts and stops. It gets where the text
-    begins, how many rows fitted, and where the text ends.
-
-    `room` is for each run, less what a row takes besides its ids.
-    """
-    at = done = 0
-    for run in range(runs.shape[1]):
-        first, begin, limit, count = max(runs[0, run], done), at, at + room, 0
-        for index in picked[first : runs[1, run]]:
-            row, aircraft = rows[index], frames[index, 1:4]
-            if count and at + row.used * _ID_BYTES > limit:
-                break
-            _fetch_ahead(picked[first + count :], rows, used, ends, frames)
+) -> int:
+    used = 0
+    for index in range(len(rows)):
+        row, aircraft = rows[index], frames[index, 1:4]
+        if ends[index]:
             at = _put_finding(out, _put_names(out, at, row, aircraft, second), row)
             at = put_hex(out, put(out, at, b',"frame":"'), frames[index])
             at = _put_time(out, at, row)
@@ -103,27 +64,14 @@ def _write_runs(
             at = put_decimal(out, put(out, at, b',"lat":'), row.lat, 6)
             at = put_decimal(out, put(out, at, b',"lon":'), row.lon, 6)
             at = put(out, put(out, at, b',"model":'), model)
-            at = _put_receptions(out, at, used[ends[index] - row.used : ends[index]])
+            at = _put_receptions(out, at, ids[used : used + row.used])
             at = _put_incident(out, at, row, aircraft)
             at = put_callsign(out, put(out, at, b',"callsign":'), row.callsign)
             altitude_ft = cpr.altitude_m(np.int64(row.body).item()) / cpr.FOOT_M
             at = put_decimal(out, put(out, at, b',"altitude_ft":'), altitude_ft, 0)
             at = put(out, at, b',"outvoted":true},' if row.outvoted else b',"outvoted":false},')
-            count += 1
-        done = first + count
-        runs[0, run], runs[1, run], runs[2, run] = begin, count, max(at - 1, begin)  # less a comma
-
-
-@inner
-def _fetch_ahead(picked: Array, rows: Array, used: Array, ends: Array, frames: Array) -> None:
-    """An operator's rows are scattered among the others'. A row tells where its ids are."""
-    if len(picked) > 4:
-        prefetch(rows[picked[4]], 0, rows.itemsize + LINE)
-        prefetch(ends[picked[4] :], 0, 1)
-        prefetch(frames[picked[4]], 0, 1)
-    if len(picked) > 2:
-        end = ends[picked[2]] * used.itemsize
-        prefetch(used, end - rows[picked[2]].used * used.itemsize, end + LINE)
+        ends[index], used = at, used + row.used
+    return at
 
 
 @inner
