@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from typing import Final, NamedTuple, TypeVar
 
 import pyarrow as pa
@@ -16,7 +16,7 @@ from skywatch.core.engine.outcome import Found, Outcome
 from skywatch.core.engine.samples import Training
 from skywatch.core.intake.records import Batch
 from skywatch.core.model.model import Model
-from skywatch.core.second_look.look import take
+from skywatch.core.second_look.look import Taker, take
 from skywatch.core.second_look.planning import LEAD_S, plan
 from skywatch.history.archive.tables.verdicts import ticks_table
 
@@ -36,9 +36,9 @@ class _Past(NamedTuple):
 class _Recent(NamedTuple):
     ticks: list[_Past]
 
-    async def batches(self, *_wanted: frozenset[int] | None) -> AsyncIterator[Batch]:
+    async def read(self, _receivers: frozenset[int] | None, take: Taker) -> None:
         for each in self.ticks:
-            yield each.batch
+            await take(each.batch)
 
     async def verdicts(self, aircraft: frozenset[int]) -> pa.Table:
         return ticks_table([*enumerate(each.outcome for each in self.ticks)], aircraft)

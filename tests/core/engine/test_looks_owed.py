@@ -1,5 +1,7 @@
 """A second look costs as much as the first, so it is owed only where one could show more."""
 
+from itertools import permutations
+
 import numpy as np
 import pytest
 
@@ -36,6 +38,20 @@ def test_feeds_that_are_merely_slow_are_owed_none():
 
 def test_one_stalled_feed_is_owed_none():
     assert not len(owed(hold(Stage().fly(0, 40).fly(60, 100), 40, 60, 70, by=[0])))
+
+
+def test_one_feed_whose_counter_steps_back_is_owed_none_though_another_stalled_before():
+    stage = hold(Stage().fly(0, 100, by=[2]), 20, 30, 31, by=[0])
+    assert not len(owed(hold(stage, -500, -490, 60, by=[1])))
+
+
+@pytest.mark.parametrize("order", [*permutations(range(4))])
+def test_the_time_that_two_were_held_up_is_owed_in_whatever_order_their_parts_come(order):
+    stage = Stage().fly(0, 20).fly(60, 70)
+    parts = (20, 40, [0]), (40, 60, [0]), (20, 40, [1]), (40, 59, [1])
+    for place, (since, until, by) in zip(order, parts, strict=True):
+        hold(stage, since, until, 80 + place, by=by)
+    assert owed(stage) == pytest.approx([20, 60], abs=1.6)
 
 
 def test_a_span_that_other_hearers_checked_finely_is_owed_none():

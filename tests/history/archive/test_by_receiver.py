@@ -1,11 +1,18 @@
 """A second look reads a few receivers' copies, and need not hold the others'."""
 
 import asyncio
+from collections import Counter, defaultdict
+from types import SimpleNamespace
 
 import numpy as np
 
+from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.core.intake.records import joined
+from skywatch.core.second_look.extents import Extents
+from skywatch.core.second_look.planning import Look
 from skywatch.history.archive import export
+from skywatch.history.archive.opening import Archive
+from skywatch.live.learning import looker
 
 
 def test_the_archive_gives_all_of_those_receivers_copies_and_no_others(run):
@@ -23,5 +30,36 @@ def test_the_archive_gives_all_of_those_receivers_copies_and_no_others(run):
         own = whole[np.isin(whole["receiver"], some)]
         assert 0 < len(own) < len(whole)
         assert (await read(frozenset(some.tolist()))).tolist() == own.tolist()
+
+    run(story)
+
+
+def test_a_look_opens_each_segment_once_though_the_logs_are_needed_from_different_times(
+    run, monkeypatch
+):
+    load, opened, ids = Archive._load, Counter(), []
+
+    async def story(rig):
+        await asyncio.sleep(300)
+        rig.pipeline.kill()
+        heard = (await export.extent_of(rig.store, rig.layout)).heard
+        first, second = heard["receptions-0"], heard["receptions-1"]
+        entries = {0: (1, first), 1: (second // 2, second)}
+        logs = [(await rig.history().log(f"receptions-{n}")).batches(*entries[n]) for n in entries]
+        whole = joined([batch for log in logs async for batch in log]).receptions
+
+        async def take(batch):
+            ids.extend(batch.receptions["id"].tolist())
+
+        monkeypatch.setattr(looker, "History", lambda *_: rig.history())
+        monkeypatch.setattr(
+            Archive, "_load", lambda *given: opened.update([given[1].number]) or load(*given)
+        )
+        node = SimpleNamespace(config=None, store=rig.store, registry=None, way=RightOfWay())
+        logged = looker._Logged(node, Look(0, 2**40, set()), None, set(), defaultdict(Extents))
+        logged.entries = entries
+        await logged.read(frozenset(whole["receiver"].tolist()), take)
+        assert sorted(ids) == sorted(whole["id"].tolist())
+        assert len(opened) > 8 and set(opened.values()) == {1}
 
     run(story)

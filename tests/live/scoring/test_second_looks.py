@@ -149,6 +149,7 @@ def test_a_look_that_is_overdue_shows_in_the_ticks_and_in_status_until_it_is_tak
 def test_the_learners_of_a_large_network_share_the_looks(one_dies, monkeypatch):
     monkeypatch.setattr(division, "MOST_RECEIVERS", 10)
     monkeypatch.setattr(division, "GUESTS_WITHIN_KM", 70)
+    monkeypatch.setattr(looker, "WORTH_SHARING", 0)
     take, taken, dying = looker.take, {}, asyncio.Event()
 
     def noted(look, logged, model):
@@ -257,12 +258,3 @@ def test_a_look_that_fails_is_taken_again_and_those_before_it_are_not(monkeypatc
     monkeypatch.setattr(looker, "take", failing_once)
     simulate(scenario, 0)
     assert [starts.count(since) for since in starts[:2]] == [1, 2]
-
-
-async def test_logs_of_any_length_are_read_abreast():
-    async def log(length):
-        for number in range(1, length + 1):
-            yield number / length, number / length
-
-    shares = [each async for each in looker.abreast([log(10), log(0), log(40), log(25)])]
-    assert len(shares) == 75 and np.max(np.maximum.accumulate(shares) - shares) < 0.1

@@ -1,7 +1,8 @@
-"""Remembers when the copies in a log's entries were sent, so that later looks can skip most.
+"""Remembers when a log's entries' copies of some aircraft were sent, so as to skip most next time.
 
 A backlog may be anywhere in what was recorded since it was sent. Without this, the looks at a long
-outage would each read all of that.
+outage would each read all of that, twice. A feed's backlog comes in order, so the copies that
+calibrate it lie with these.
 """
 
 from typing import Final

@@ -6,9 +6,9 @@ message has had its own. Only its incidents are, and the live engine decides whe
 """
 
 import math
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from functools import partial
-from typing import Final, NamedTuple, Protocol, TypeVar
+from typing import Final, NamedTuple, Protocol, TypeAlias, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -49,15 +49,14 @@ _SUSPECTS_AT_ONCE: Final = 5 * MOST_ACCUSED  # whose verdicts are read
 _COUNTED_OF: Final = 500  # of more aircraft's copies, only so many's worth are counted
 _SPARSEST: Final = 8  # down to one in so many
 _T = TypeVar("_T")
+Taker: TypeAlias = Callable[[Batch], Awaitable[None]]
 
 
 class Recorded(Protocol):
     """What has been recorded since a look's span began, and somewhere to work on it."""
 
-    def batches(
-        self, aircraft: frozenset[int] | None, receivers: frozenset[int] | None
-    ) -> AsyncIterator[Batch]:
-        """At least the input of these aircraft from these receivers. None stands for all."""
+    async def read(self, receivers: frozenset[int] | None, take: Taker) -> None:
+        """Hand over these receivers' input, or else the look's aircraft's, and perhaps more."""
 
     async def verdicts(self, aircraft: frozenset[int]) -> pa.Table:
         """The verdicts that were issued on them, with the columns of `verdict_table`."""
@@ -97,10 +96,13 @@ async def take(look: Look, recorded: Recorded, model: Model) -> AsyncIterator[Re
 async def _company(look: Look, recorded: Recorded, start: Model) -> Company:
     hearings, wanted = Hearings(), np.array([*look.aircraft])
     one_in = min(1 + len(wanted) // _COUNTED_OF, _SPARSEST)
-    async for batch in recorded.batches(look.aircraft, None):
+
+    async def count(batch: Batch) -> None:
         few = batch.receptions.compress(batch.receptions["id"] % one_in == 0)
         own = few.compress(np.isin(few["head"] & 0xFFFFFF, wanted))
         hearings.add(sent_in(own, start, look.since, look.until))
+
+    await recorded.read(None, count)
     return await recorded.work(partial(Company, hearings, start.sites))
 
 
@@ -108,10 +110,12 @@ async def _gather(
     gathered: Gathering, parties: list[Party], look: Look, recorded: Recorded, start: Model
 ) -> Array:
     """Returns the spans in which the parties' receivers listened."""
-    listening, pieces, count = Listened(look.since, look.until), [], 0
+    listening, pieces, count = Listened(look.since, look.until), list[Array](), 0
     is_wanted = np.zeros(len(start.radios) + 1, bool)  # the last, of any newer
     is_wanted[np.concatenate([party.receivers for party in parties])] = True
-    async for batch in recorded.batches(None, frozenset(np.flatnonzero(is_wanted).tolist())):
+
+    async def add(batch: Batch) -> None:
+        nonlocal pieces, count
         copies, uptimes = (
             each.compress(is_wanted.take(each["receiver"], mode="clip")) for each in batch[:2]
         )
@@ -120,6 +124,8 @@ async def _gather(
         if (count := count + len(pieces[-1]) + 1) > gathering.PIECE:
             await recorded.work(partial(gathered.add, pieces))
             pieces, count = [], 0
+
+    await recorded.read(frozenset(np.flatnonzero(is_wanted).tolist()), add)
     await recorded.work(partial(gathered.add, pieces))
     return await recorded.work(listening.spans)
 

@@ -1,4 +1,4 @@
-"""Takes the second looks that the shards are owed. Each learner takes those of its regions.
+"""Takes the second looks that the shards are owed. Learners share many by their regions.
 
 It saves nothing. What is owed is a part of each shard's state, and stays so until a tick has
 committed the look's report on that aircraft. So after any failure, the rest is simply taken again.
@@ -6,7 +6,7 @@ committed the look's report on that aircraft. So after any failure, the rest is 
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing, suppress
 from datetime import UTC, datetime
 from typing import Final, TypeAlias, TypeVar
@@ -22,37 +22,38 @@ from skywatch.base.records import join
 from skywatch.cluster.logs import Shard, reception_log
 from skywatch.cluster.node import Node
 from skywatch.core.engine.sharding import shard_of
-from skywatch.core.intake.records import Batch
 from skywatch.core.model.model import Model
-from skywatch.core.second_look.case import encode_case
+from skywatch.core.second_look.case import encode_case, timeless
 from skywatch.core.second_look.extents import Extents
-from skywatch.core.second_look.look import Result, take
+from skywatch.core.second_look.look import Result, Taker, take
 from skywatch.core.second_look.planning import Look, plan
 from skywatch.core.second_look.reordering import extent
 from skywatch.core.second_look.telling import bearing_on
 from skywatch.formats.tick import Consumed, Finding, Report
+from skywatch.history.archive.catalogue import Catalogue, Segment
 from skywatch.history.archive.past import History
-from skywatch.history.archive.tables.frames import Aircraft
 from skywatch.history.archive.tables.verdicts import ticks_table
 from skywatch.history.archive.trimming import shards_of
 from skywatch.history.models.parts import Models
 from skywatch.live.scoring.desk import OVERDUE_S, Owed, hand_in
 
+WORTH_SHARING: Final = 500
+"""Aircraft. To judge so many takes about as long as to read a very large network's record."""
 _ASK_EVERY_S: Final = 1.0
 _OLD_S: Final = 1800.0
 _OVERDUE, _MISSED = "overdue looks", "missed looks"
 _ATTEMPTS: Final = 5  # to hand a report in, which outlasts a change of writer
 _T = TypeVar("_T")
-_Receivers: TypeAlias = frozenset[int] | None
+_Extents: TypeAlias = dict[int, Extents]  # by ingest node
 
 _LOOKS = Counter("skywatch_second_looks", "Second looks that this learner finished")
 _SECONDS = Counter("skywatch_second_look_seconds", "Time spent on second looks")
 
 
-async def take_looks(node: Node, is_ours: Callable[[Array], Array]) -> None:
-    """Of the spans whose late hearers `is_ours` picks, until it is cancelled.
+async def take_looks(node: Node, holds: Callable[[Array], Array]) -> None:
+    """Runs until it is cancelled. Old spans have a lane of their own, and hold up no new one.
 
-    Old spans have a lane of their own, and hold up no new one.
+    `holds` tells which receivers are of this node's regions.
     """
     lanes: dict[bool, asyncio.Task[None]] = {}
     try:
@@ -60,16 +61,22 @@ async def take_looks(node: Node, is_ours: Callable[[Array], Array]) -> None:
             while True:
                 await asyncio.sleep(_ASK_EVERY_S)
                 idle = [old for old in (False, True) if old not in lanes or lanes[old].done()]
-                answers = {
-                    shard: replace(owed, spans=owed.spans[is_ours(owed.spans["receiver"])])
-                    for shard, owed in (await _ask(node)).items()
-                }
+                answers = _share_of(await _ask(node), holds)
                 _raise_alarms(node, [*answers.values()])
                 for old in idle:
                     if owing := _of_lane(answers, old):
                         lanes[old] = group.create_task(_Round(node, owing).run(old))
     finally:
         _raise_alarms(node, [])
+
+
+def _share_of(answers: dict[Shard, Owed], holds: Callable[[Array], Array]) -> dict[Shard, Owed]:
+    """Each sharer must read the whole record, so a few aircraft all go with the first receiver."""
+    is_shared = sum(len(owed.spans) for owed in answers.values()) > WORTH_SHARING
+    return {
+        shard: replace(owed, spans=owed.spans[holds(owed.spans["receiver"] * is_shared)])
+        for shard, owed in answers.items()
+    }
 
 
 def _raise_alarms(node: Node, answers: list[Owed]) -> None:
@@ -98,24 +105,6 @@ def _of_lane(answers: dict[Shard, Owed], old: bool) -> dict[Shard, Owed]:
     return owing
 
 
-async def abreast(
-    sources: list[AsyncGenerator[tuple[float, _T], None]],
-) -> AsyncGenerator[_T, None]:
-    """All their items, each from the source that tells of having got least far."""
-    reached = dict.fromkeys(sources, 0.0)
-    try:
-        while reached:
-            behind = min(reached, key=reached.__getitem__)
-            if found := await anext(behind, None):
-                reached[behind] = found[0]
-                yield found[1]
-            else:
-                del reached[behind]
-    finally:
-        for source in reached:
-            await source.aclose()
-
-
 async def _ask(node: Node) -> dict[Shard, Owed]:
     shards = shards_of(node.newest_layout, node.newest_layout.generation)
     answers = await asyncio.gather(*(_hand_in(node, shard, None) for shard in shards))
@@ -142,13 +131,14 @@ class _Round:
         self._node, self._owing = node, owing
         self._models, self._extents = Models(node.store), defaultdict[int, Extents](Extents)
         self._looks = deque(plan(join([owed.spans for owed in owing.values()])))
+        self._aircraft = frozenset[int]().union(*(look.aircraft for look in self._looks))
 
     async def run(self, old: bool) -> None:
         while self._looks:
             try:
                 await self._take(look := self._looks.popleft())
-            except (SkywatchError, TimeoutError) as error:
-                self._node.log.warning("a second look must be taken again", cause=repr(error))
+            except* (SkywatchError, TimeoutError) as errors:
+                self._node.log.warning("a second look must be taken again", cause=repr(errors))
             if not old and look.until < self._node.now() - _OLD_S:
                 return  # the rest is now the other lane's
 
@@ -158,7 +148,7 @@ class _Round:
         calibration = max(owed.calibration for owed in owing.values())
         model = await self._models.at(calibration)
         node.log.info("looking again", since=look.since, aircraft=len(look.aircraft))
-        logged = _Logged(node, look, model, self._extents, is_last=not self._looks)
+        logged = _Logged(node, look, timeless(model), self._aircraft, self._extents)
         await logged.locate(owing)
 
         async def report(shard: Shard, owed: Owed, result: Result) -> None:
@@ -182,12 +172,13 @@ class _Logged:
     """The logs and the archive, as a look reads them."""
 
     def __init__(
-        self, node: Node, look: Look, model: Model, extents: dict[int, Extents], is_last: bool
+        self, node: Node, look: Look, start: Model, aircraft: frozenset[int], extents: _Extents
     ) -> None:
-        self._node, self._look, self._model, self._extents = node, look, model, extents
-        self._is_last = is_last  # of its round, so that no other would gain by the extents
+        """The `extents` are of the copies of these `aircraft`, which are those of the round."""
+        self._node, self._look, self._start = node, look, start
+        self._aircraft, self._extents = aircraft, extents
         self._history = History(node.config, node.store, node.registry)  # caches end with the look
-        self._history.archive.open_segments = 2  # each can take a gigabyte
+        self._history.archive.open_segments = 2
         self.entries: dict[int, tuple[int, int]] = {}  # by ingest node: the first and the last
 
     async def locate(self, owing: dict[Shard, Owed]) -> None:
@@ -207,30 +198,50 @@ class _Logged:
         await self._node.way.give()
         return await asyncio.to_thread(step)
 
-    async def batches(self, aircraft: Aircraft, receivers: _Receivers) -> AsyncIterator[Batch]:
-        """Of all logs abreast, since a segment of the archive is opened for them all at once."""
-        aircraft = aircraft if self._is_last else None  # so as to note the extents
-        logs = [self._batches_of(ingest, aircraft, receivers) for ingest in self.entries]
-        async with aclosing(abreast(logs)) as batches:
-            async for batch in batches:
-                yield batch
-                await self._node.way.give()
-                await asyncio.sleep(0)  # the learner's duty must go on beating
+    async def read(self, receivers: frozenset[int] | None, take: Taker) -> None:
+        """A segment of the archive at a time, since it is opened for all logs at once."""
+        firsts, turn = {n: first for n, (first, _) in self.entries.items()}, asyncio.Lock()
+        aircraft = self._aircraft if receivers is None else None
+
+        async def read_log(ingest: int, last: int) -> None:
+            log, extents = await self._history.log(reception_log(ingest)), self._extents[ingest]
+            for number, end in extents.runs(firsts[ingest], last, self._look):
+                async with aclosing(log.batches(number, end, aircraft, receivers)) as batches:
+                    async for batch in batches:
+                        async with turn:
+                            await self._node.way.give()
+                            await asyncio.sleep(0)  # the learner's duty must go on beating
+                            if aircraft:
+                                extents.note(number, *extent(batch, self._start))
+                            await take(batch)
+                        number += 1
+            firsts[ingest] = last + 1
+
+        async with aclosing(self._segments()) as segments:
+            async for ends in segments:
+                async with asyncio.TaskGroup() as tasks:
+                    for ingest in (each for each in ends if ends[each] >= firsts[each]):
+                        tasks.create_task(read_log(ingest, ends[ingest]))
         self._history.archive.forget()
 
-    async def _batches_of(
-        self, ingest: int, aircraft: Aircraft, receivers: _Receivers
-    ) -> AsyncGenerator[tuple[float, Batch], None]:
-        """Each with the share of this log's entries that it reaches."""
-        (first, last), extents = self.entries[ingest], self._extents[ingest]
-        log = await self._history.log(reception_log(ingest))
-        for number, end in extents.runs(first, last, self._look):
-            async with aclosing(log.batches(number, end, aircraft, receivers)) as batches:
-                async for batch in batches:
-                    if aircraft is receivers is None:
-                        extents.note(number, *extent(batch, self._model))
-                    number += 1
-                    yield (number - first) / (last + 1 - first), batch
+    async def _segments(self) -> AsyncGenerator[dict[int, int], None]:
+        """For each, the last of each log's entries that the look needs. The rest come last."""
+
+        def ends_of(segment: Segment) -> dict[int, int]:
+            return {n: min(segment.ends.get(reception_log(n), 0), lasts[n]) for n in lasts}
+
+        def is_reached(segment: Segment) -> bool:
+            return any(end >= self.entries[n][0] for n, end in ends_of(segment).items())
+
+        catalogue = await Catalogue.open(self._node.store)
+        lasts = {ingest: last for ingest, (first, last) in self.entries.items() if first <= last}
+        number = await catalogue.bisect(await catalogue.count(), is_reached)
+        while number <= await catalogue.count():
+            if (ends := ends_of(await catalogue.get(number))) == lasts:
+                break
+            yield ends
+            number += 1
+        yield lasts
 
     async def verdicts(self, aircraft: frozenset[int]) -> pa.Table:
         tables = [bearing_on(ticks_table([]), 0.0)]

@@ -59,9 +59,10 @@ def note(
             span = delivered[copy.receiver]
             if span.since < since and until < span.through:
                 continue
-        # A backlog runs up to its feed's return, so a copy from before another's end overlaps it.
         # Undated ones count only if they come together, as they do after a common fault.
-        if copy.receiver != arrears.receiver and until < arrears.returned + GLITCH_S:
+        left, returned = _note_ends(arrears, copy.receiver, since, until)
+        if left - GLITCH_S < until < returned + GLITCH_S:
+            since = max(since, left)
             if not arrears.began:
                 arrears.began, arrears.since, arrears.until = now, since, until
             arrears.since, arrears.until = min(arrears.since, since), max(arrears.until, until)
@@ -71,9 +72,27 @@ def note(
                 arrears.crowded_since = max(arrears.crowded_since, until)
             else:
                 arrears.late_clock = copy.receiver + 1
-        if until > arrears.returned:
-            arrears.returned, arrears.receiver = until, copy.receiver
     return grown
+
+
+@inner
+def _note_ends(arrears: Arrears, receiver: int, since: float, until: float) -> tuple[float, float]:
+    """Returns the ends of the other receivers' late copies, outside which this one is alone.
+
+    So one whose counter steps back by hours, and dates its copies that early, is owed no look.
+    """
+    left, returned = arrears.next_left, arrears.next_returned
+    if receiver != arrears.receiver:
+        returned = arrears.returned
+        arrears.next_returned = max(arrears.next_returned, min(returned, until))
+    if receiver != arrears.left_by and arrears.left:
+        left = arrears.left
+        arrears.next_left = min(arrears.next_left or math.inf, max(left, since))
+    if until > arrears.returned:
+        arrears.returned, arrears.receiver = until, receiver
+    if since < (arrears.left or math.inf):
+        arrears.left, arrears.left_by = since, receiver
+    return left, returned
 
 
 @inner

@@ -132,7 +132,11 @@ class Arrears(Row):
     """Spans of a flight whose copies came too late to be evidence. See `arrears`."""
 
     returned: Float64  # when the newest late copy was sent
-    receiver: Int32  # whose that was
+    next_returned: Float64  # and the newest of any other receiver's
+    left: Float64  # the same for the oldest; 0 if there is none
+    next_left: Float64
+    receiver: Int32  # whose the newest was
+    left_by: Int32
     began: Float64  # the engine's time when a span began to gather; 0 if none is gathering
     grew: Float64  # and when it last did
     since: Float64  # times of sending
