@@ -112,7 +112,7 @@ async def measure(folder, cut_s=600.0, busy=0.6, sooner_s=0.05, alone=0.0):
             encode_entry(header, batch_of(numbered(batch.receptions, 0, SHARDS)), SHARDS)
             return np.bincount(batch.receptions["flags"] & EXCESS > 0, minlength=2)
 
-        counts[:] += await asyncio.to_thread(encode) if header.count > 150_000 else encode()
+        counts[:] += await asyncio.to_thread(encode) if header.count > 20_000 else encode()
         await asyncio.sleep(COMMIT_S)
         entry_late_s.append(time.time() - began - (header.through - repaired))
 

@@ -21,11 +21,11 @@ class Bus(Inbox):
         self.put(Message(subject, data))
 
 
-async def drain(engine_per_s, backlogs, transit_s, seconds=30):
+async def drain(engine_per_s, backlogs, transit_s, seconds=30, link_per_s=np.inf):
     """Returns the old receptions judged a second, and the shard's longest lag."""
     pacer, bus = Pacer(0.0, dict.fromkeys(range(LOGS), Consumed())), Bus()
     headroom, clock, entries, judged, lag_s = Headroom(bus), 0.0, 0, 0, 0.0
-    on_the_way = deque()
+    on_the_way, link_free = deque(), 0.0
     while clock < seconds:
         due = pacer.propose(clock, clock)
         count = sum(len(each.batch.receptions) for each in due.slices) if due else 0
@@ -35,9 +35,11 @@ async def drain(engine_per_s, backlogs, transit_s, seconds=30):
             for log in range(LOGS):
                 old = round(OLD_RECEPTIONS * pace) * (log < backlogs and through > 2)
                 batch = empty_batch()._replace(receptions=np.empty(LIVE // LOGS // 5 + old))
-                on_the_way.append((log, Slice(entries, through, through, batch, old > 0)))
-        while on_the_way and on_the_way[0][1].through + transit_s <= clock:
-            pacer.offer(*on_the_way.popleft(), clock)
+                link_free = max(link_free, through) + len(batch.receptions) / link_per_s
+                piece = Slice(entries, through, through, batch, old > 0)
+                on_the_way.append((link_free + transit_s, log, piece))
+        while on_the_way and on_the_way[0][0] <= clock:
+            pacer.offer(*on_the_way.popleft()[1:], clock)
         if due:
             pacer.advance(due.now, due.consumed)
             lag_s = max(lag_s, clock - transit_s - pacer.done_through)
@@ -57,6 +59,23 @@ async def test_backlogs_get_most_of_the_spare_time_and_delay_no_log(
     assert lag_s < 1.3 + 1.2 * transit_s  # what is on its way cannot be called back
 
 
+async def test_several_backlogs_together_work_up_to_more_than_one_may_have():
+    old_per_s, lag_s = await drain(2_000_000, LOGS, 0.0, seconds=60)
+    assert old_per_s > 1.8 * 5 * MOST_PACE * OLD_RECEPTIONS and lag_s < 1.3
+
+
+@pytest.mark.parametrize("transit_s", [2.2, 2.6])
+async def test_a_shard_that_is_late_only_because_its_input_is_slow_still_takes_backlogs(transit_s):
+    old_per_s, lag_s = await drain(1_000_000, LOGS, transit_s, seconds=60)
+    assert old_per_s > LIVE and lag_s < 1.3
+
+
+@pytest.mark.parametrize("link_per_s", [80_000, 100_000, 200_000])
+async def test_a_queue_on_a_narrow_link_is_not_taken_for_usual(link_per_s):
+    old_per_s, lag_s = await drain(1_000_000, LOGS, 0.0, 120, link_per_s)
+    assert old_per_s > 0.8 * (link_per_s - LIVE) and lag_s < 3
+
+
 async def test_the_slowest_shard_sets_the_pace_even_if_it_is_silent():
     headroom = Headroom(bus := Bus())
     await Headway(0, 100.0, 1).send(bus)
@@ -69,23 +88,24 @@ async def test_the_slowest_shard_sets_the_pace_even_if_it_is_silent():
 
 async def test_a_few_sick_shards_among_many_stop_no_backlog():
     headroom = Headroom(bus := Bus())
-    for shard in range(4, 24):
-        await Headway(shard, 100.0, 1).send(bus)
+    for shard in range(24):
+        await Headway(shard, 98.0 if shard < 4 else 100.0, 1).send(bus)
     assert headroom.pace(24, 100.0) == LEAST_PACE
     await Headway(3, 100.0, 1).send(bus)
     assert headroom.pace(24, 100.0) == MOST_PACE
 
 
-@pytest.mark.parametrize(
-    "lag_s",
-    [
-        0.3,
-        pytest.param(
-            1.4,
-            marks=pytest.mark.xfail(reason="never-catches-up", strict=True, raises=AssertionError),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("shards", "hopeless"), [(3, 1), (12, 4)])
+async def test_nor_do_a_third_that_are_far_behind_all_the_same(shards, hopeless):
+    headroom = Headroom(bus := Bus())
+    for shard in range(hopeless + 1, shards):
+        await Headway(shard, 100.0, 1).send(bus)
+    assert headroom.pace(shards, 100.0) == LEAST_PACE
+    await Headway(hopeless, 100.0, 1).send(bus)
+    assert headroom.pace(shards, 100.0) == MOST_PACE
+
+
+@pytest.mark.parametrize("lag_s", [0.3, 1.4])
 async def test_feeders_that_all_run_late_are_recorded_as_fast_as_before(tmp_path, lag_s):
     log, headroom, usual = Log(), Headroom(bus := Bus()), LIVE // 5
     log.working.set()

@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from skywatch.core.intake.records import EXCESS
+from skywatch.live.ingest import node as ingest
 from skywatch.live.ingest.peers import reports
 from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.recording import parcels, sifting
@@ -116,6 +117,22 @@ def test_so_it_is_after_thirteen_minutes_and_then_no_receipt_is_left_on_a_disk(t
     assert not cluster.breaches()
     assert 1 <= cut.judged_per_reception(cluster) < 1.02
     assert not any(tmp_path.rglob("receipts/*"))
+
+
+def test_a_cut_off_node_reads_no_more_often_than_a_busy_survivor(tmp_path, monkeypatch):
+    """These feeds are too sparse to be steady, so a node with time to spare reads them each tick."""
+
+    def resting(node, through, resting=ingest._Ingest._resting):
+        found = resting(node, through)
+        return found if found is None else found | (node._node.spec.index > 0)
+
+    monkeypatch.setattr(ingest._Ingest, "_resting", resting)
+    cluster = simulate(cut := Cut(120, rates=(4.0,)), 2, tmp_path)
+
+    copies = cluster.receptions()
+    copies = copies[(cut.began < copies["server_time"]) & (copies["server_time"] < cut.ended)]
+    assert not cluster.breaches()
+    assert len(copies) < 1.15 * len({*keys_of(copies)})
 
 
 def test_beside_nodes_of_the_last_release_a_backlog_is_recorded_whole(tmp_path, monkeypatch):

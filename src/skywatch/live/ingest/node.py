@@ -24,7 +24,7 @@ from skywatch.cluster.logs import reception_log
 from skywatch.cluster.node import Node
 from skywatch.cluster.registry import Change
 from skywatch.core.intake.lag import LIVE_S
-from skywatch.core.intake.records import BACKLOG, FRAME, RECEPTION, Batch
+from skywatch.core.intake.records import BACKLOG, CLOCKED, FRAME, RECEPTION, Batch
 from skywatch.formats.receptions import (
     Header,
     decode_batch,
@@ -82,7 +82,7 @@ _REPORT_TICKS = 5
 _EARLY_S = 0.03
 """By which a node that is not well reads before the others. They then get in the same tick all that
 it got, so it need keep no copy for being the first read."""
-_MOST_ON_LOOP = 150_000  # receptions in an entry. Encoding more would hold up the next sweep.
+_MOST_ON_LOOP = 20_000  # receptions in an entry. More are encoded in a thread, beside the sweeps.
 _TIMER_S = 0.004  # more than a timer is usually off by
 
 FEEDERS = Gauge("skywatch_feeders", "Feeders' connections open")
@@ -163,6 +163,7 @@ class _Ingest:
         self._told_at, self._read_errors = math.inf, 0
         self._swept_at, self._sweep_s, self._early_s = uptime(), 0.0, 0.0
         self._booted = node.now() - uptime()  # in cluster time, so it moves when that steps
+        self._dated: Array = np.zeros(0, np.int32)  # while cut off: receivers whose counters run
         self._read_all_at = 0.0  # the last tick at which no feed was resting
         (unknown := self._batcher.unknown).load(node.data_dir)
         unknown.now = node.now()
@@ -347,7 +348,14 @@ class _Ingest:
         ticks = round(self._recorder.every_s / TICK_S)
         if ticks < 2 or (round(through / TICK_S) + 1) % ticks or self._stance.is_stopping:
             return None
-        return self._batcher.intake.steady(through)
+        resting = self._batcher.intake.steady(through)
+        if self._reach.is_cut_off:
+            # A busy survivor skips this read too. If it alone did, half of what is held here would
+            # have the first time, and so have to be recorded.
+            feeds, receivers = self._batcher.feeds.all_open()
+            dated = np.isin(receivers, self._dated, kind="table")
+            resting[feeds[dated & self._courier.are_shared(receivers)]] = True
+        return resting
 
     async def _learn_who_may_feed(self) -> bool:
         """It does not wait for long, since feeders must be read with no majority too."""
@@ -419,6 +427,8 @@ class _Ingest:
         self._recorder.pace = self._headroom.pace(layout.shards, through - layout.tick_s)
         self._recorder.may_get_receipts = self._courier.may_get_receipts
         batch = self._batcher.cut(sweep, now)
+        if self._reach.is_cut_off:
+            self._dated = batch.receptions["receiver"][batch.receptions["flags"] & CLOCKED > 0]
         records = self._node.store.bus.connected and self._recorder.ticks_behind <= SLOW_TICKS
         (awaited := self._awaited).note_sweep(sweep, batch, records=records)
         self._gossip.note(batch, more_to_come=awaited.on_beast)

@@ -94,6 +94,10 @@ class Courier:
     def may_get_receipts(self) -> bool:
         return any(each.has_receipts for each in self._peers.values())
 
+    def are_shared(self, receivers: Array) -> Array:
+        """Whether each feeds another node too, or did when that was last heard."""
+        return np.asarray(np.append(self._others, _NOBODY).take(receivers, mode="clip") != _NOBODY)
+
     def hear(self, reports: list[Report], own: Array) -> None:
         """`own` are the receivers that feed this node. A silent node keeps those that it had."""
         for each in (each for each in reports if each.ingest != self._ingest):

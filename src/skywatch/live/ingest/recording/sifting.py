@@ -7,6 +7,7 @@ It goes through the backlog in steps, and names for each the stretches whose rec
 from typing import Final, NamedTuple
 
 import numpy as np
+from prometheus_client import Counter
 
 from skywatch.base.jit import Array, kernel
 from skywatch.base.records import dealt
@@ -17,6 +18,8 @@ from skywatch.live.ingest.recording.spares import DROPPED
 
 MARGIN_S: Final = 8
 """By which two nodes may differ on when a copy was heard, since a path's least delay is unseen."""
+
+SOONER = Counter("skywatch_second_copies_kept", "Receptions of a backlog kept for their first time")
 
 _LATEST = np.dtype([("receiver", "i4"), ("server_time", "f8")], align=True)
 
@@ -62,6 +65,7 @@ class Sifter:
                 np.empty(np.count_nonzero(matches.sooner | (matches.ranks == 0)), RECEPTION)
             )
             _keep(copies, matches, left[-1], latest)
+            SOONER.inc(np.count_nonzero(matches.sooner))
         DROPPED.inc(sum(map(len, parts)) - sum(map(len, left)))
         return Sifted(left, latest.compress(latest["server_time"] > 0))
 
