@@ -120,7 +120,7 @@ def test_so_it_is_after_thirteen_minutes_and_then_no_receipt_is_left_on_a_disk(t
 
 
 def test_a_cut_off_node_reads_no_more_often_than_a_busy_survivor(tmp_path, monkeypatch):
-    """These feeds are too sparse to be steady, so a node with time to spare reads them each tick."""
+    """These feeds are too sparse to be steady, so a node that has the time reads each tick."""
 
     def resting(node, through, resting=ingest._Ingest._resting):
         found = resting(node, through)

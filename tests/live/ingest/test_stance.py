@@ -151,3 +151,14 @@ def test_a_node_that_alone_is_behind_sends_on_only_spare_feeders_and_waits_to_be
     assert closed == [*range(HOPELESS_TICKS, 60 + 4 + STEADY_TICKS)]
     assert {each.leavers for each in orders} == {Leavers.NONE, Leavers.SPARE}
     assert not any(each.in_order for each in orders[STALLED_TICKS:])
+
+
+@pytest.mark.parametrize(("peers_stall", "in_order"), [(50, False), (1400, True)])
+def test_a_long_stall_is_gone_through_in_order_only_if_the_peers_had_it_too(peers_stall, in_order):
+    """They lag as it returns, as they do during an election."""
+    own = peer = Stance()
+    for tick in range(-1600, 1):
+        peer, told = step(peer, Signs(ticks_behind=max(tick + peers_stall, 0)))
+        flowing = told.health.flowing_ticks
+        own, orders = step(own, Signs(ticks_behind=max(tick + 1400, 0), most_flowing_ticks=flowing))
+    assert orders.in_order == in_order

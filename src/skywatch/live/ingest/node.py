@@ -477,6 +477,7 @@ class _Ingest:
             has_thawed=self._has_thawed,
             in_datacenter=node.domain != node.machine,
             most_steady_ticks=others.most_steady_ticks,
+            most_flowing_ticks=others.most_flowing_ticks,
             any_peer_keeps_up=others.any_keeps_up,
             remains=Remains(
                 uptime(),
@@ -567,6 +568,7 @@ class _Ingest:
                 self._recorder.holds_from, math.inf if self._stance.is_stopping else now
             ),
             has_receipts=self._courier.has_receipts,
+            flowing_ticks=health.flowing_ticks,
         )
         self._awaited.spools.hear(
             [report, *(each for each in heard if each.ingest != report.ingest)]

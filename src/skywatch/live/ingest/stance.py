@@ -25,6 +25,8 @@ HOPELESS_TICKS: Final = 25
 """How far behind a node on a healthy machine must be before it refuses feeders."""
 STEADY_TICKS: Final = 25
 """A node is prompt once its log has kept up for so long."""
+OUTAGE_TICKS: Final = 100
+"""A longer lag may be an outage of all. A shorter one may be the election at another's return."""
 RESTING_TICKS: Final = 150
 """From when it refused feeders or its machine was slow, until it asks for its share of them.
 A slow machine often looks well as soon as its feeders have left."""
@@ -80,6 +82,7 @@ class Signs(NamedTuple):
     has_thawed: bool = False  # it was frozen since the last tick
     in_datacenter: bool = False  # which the cluster can lose whole
     most_steady_ticks: int = -1  # for which most of its peers have kept up; -1 if they do not
+    most_flowing_ticks: int = 0  # for which most of them have had no outage
     any_peer_keeps_up: bool = False
     remains: Remains = Remains()
 
@@ -90,6 +93,8 @@ class Stance(NamedTuple):
     tick: int = 0
     doors: Doors = Doors.NEITHER
     lagged: int = -STEADY_TICKS
+    kept_up: int = 0
+    had_outage: int = 0
     thawed: int = 0
     had_no_majority: int = 0
     had_room: int = 0
@@ -119,6 +124,7 @@ class Health(NamedTuple):
     slow: bool  # its log lags, and its machine is much slower than the others
     steady_ticks: int  # for how long it has run and kept up without a break
     only_lags: bool = False  # if it has no room, that has cost it no feeder
+    flowing_ticks: int = 0  # for how long it has run with no outage
 
 
 class Orders(NamedTuple):
@@ -141,10 +147,11 @@ def step(stance: Stance, signs: Signs) -> tuple[Stance, Orders]:
     prompt = stance.is_prompt
     is_well = stance.doors is not Doors.NEITHER and prompt and not signs.is_slow
     is_undisturbed = stance.tick - max(stance.thawed, stance.had_no_majority) > STEADY_TICKS
+    went_on = 2 * OUTAGE_TICKS < signs.ticks_behind < signs.most_flowing_ticks
     return stance, Orders(
         stance.doors,
         _leavers(stance, signs, refuses=refuses),
-        in_order=signs.most_steady_ticks < stance.tick - stance.was_awaited,
+        in_order=signs.most_steady_ticks < stance.tick - stance.was_awaited and not went_on,
         may_lead=prompt and not (signs.has_backlog or stance.is_stopping or signs.is_slow),
         health=Health(
             prompt,
@@ -153,6 +160,7 @@ def step(stance: Stance, signs: Signs) -> tuple[Stance, Orders]:
             slow=signs.is_slow and not prompt,
             steady_ticks=stance.tick - max(stance.lagged, stance.thawed),
             only_lags=stance.doors is Doors.BOTH and not signs.is_slow and is_undisturbed,
+            flowing_ticks=stance.tick - max(stance.had_outage, stance.thawed),
         ),
         hurries=stance.is_stopping and not was_stopping,
         holds_all=signs.remains.has_failed and stance.ending.phase is Phase.SAVING,
@@ -173,6 +181,8 @@ def _remembering(stance: Stance, signs: Signs) -> Stance:
     return stance._replace(
         tick=tick,
         lagged=tick if lags else stance.lagged,
+        kept_up=stance.kept_up if lags else tick,
+        had_outage=tick if tick - stance.kept_up > OUTAGE_TICKS else stance.had_outage,
         thawed=tick if signs.has_thawed else stance.thawed,
         had_no_majority=tick if no_majority else stance.had_no_majority,
         had_room=stance.had_room if is_full else tick,

@@ -7,6 +7,7 @@ the reports that this node has made, so its own freeze blames nobody.
 
 import math
 from collections.abc import Container, Iterable, Sequence
+from statistics import median_low
 from typing import Final, TypeVar
 
 import msgspec
@@ -55,6 +56,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True):
     hubs: dict[str, bool] = {}  # those that are attached, and whether each is sending
     holds_from: float = math.inf  # it may yet ask for the receipts of what was heard after then
     has_receipts: bool = False  # and answers those who ask for them
+    flowing_ticks: int = 0  # it has run for this long with no outage
 
 
 def encode_report(report: Report) -> bytes:
@@ -127,8 +129,12 @@ class Peers:
     @property
     def most_steady_ticks(self) -> int:
         """For how long most of those that are heard have kept up, or -1 if they do not."""
-        ticks = sorted(each.steady_ticks if each.prompt else -1 for _, each in self._heard.values())
-        return ticks[(len(ticks) - 1) // 2] if ticks else -1
+        ticks = [each.steady_ticks if each.prompt else -1 for _, each in self._heard.values()]
+        return median_low(ticks or [-1])
+
+    @property
+    def most_flowing_ticks(self) -> int:
+        return median_low([each.flowing_ticks for _, each in self._heard.values()] or [0])
 
     @property
     def any_keeps_up(self) -> bool:

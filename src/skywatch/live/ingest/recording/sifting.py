@@ -65,7 +65,7 @@ class Sifter:
                 np.empty(np.count_nonzero(matches.sooner | (matches.ranks == 0)), RECEPTION)
             )
             _keep(copies, matches, left[-1], latest)
-            SOONER.inc(np.count_nonzero(matches.sooner))
+            SOONER.inc(int(np.count_nonzero(matches.sooner)))
         DROPPED.inc(sum(map(len, parts)) - sum(map(len, left)))
         return Sifted(left, latest.compress(latest["server_time"] > 0))
 
