@@ -15,6 +15,7 @@ from skywatch.history.archive import backlog, mirror, node, planning
 from skywatch.history.archive.backlog import Backlog
 from skywatch.history.archive.building import Builder
 from skywatch.history.archive.catalogue import Catalogue, Segment
+from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.placement import COPIES, holders
 from skywatch.history.archive.ration import DATACENTER_BYTES_PER_S, Ration
 from skywatch.storage.log.jetstream.keepers import COPYING
@@ -358,4 +359,25 @@ def test_a_returned_data_centre_refills_over_both_links_at_their_rate(run, monke
         assert all(0.8 < share < 1.1 for share in shares), shares
 
     monkeypatch.setattr(mirror, "LINK_BYTES_PER_S", bytes_per_s)
+    run(story, machines="abcdef")
+
+
+def test_a_segment_that_takes_long_to_write_is_copied_only_by_its_holders(run, monkeypatch):
+    build, finish, copies = Builder.build, Folder.finish, Counter()
+
+    async def slowly(builder, before):
+        await asyncio.sleep(27)
+        await build(builder, before)
+
+    def counted(folder, name, manifest):
+        copies[name] += 1
+        finish(folder, name, manifest)
+
+    async def story(_rig):
+        await asyncio.sleep(300)
+        assert len(copies) > 5 and max(copies.values()) == COPIES
+
+    monkeypatch.setattr(Builder, "build", slowly)
+    monkeypatch.setattr(Folder, "finish", counted)
+    monkeypatch.setattr(mirror, "NEW_BYTES_PER_S", 10_000)
     run(story, machines="abcdef")

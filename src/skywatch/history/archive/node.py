@@ -39,6 +39,7 @@ LATE_S: Final = 300.0
 MOST_PENDING: Final = 64
 
 _YIELD_S: Final = 1.0  # for each archiver ahead in line, whose report may be on its way
+_WRITING_S: Final = 30.0  # of a full segment on a busy machine, before any holder can copy it
 _TRIM_REST_S: Final = 10.0
 _SECONDS = Summary("skywatch_archiving_seconds", "Time spent on new segments", ["step"])
 
@@ -179,7 +180,7 @@ class Archiver:
         while True:
             await backlog.news()
             for number, segment in list(backlog.pending.items()):
-                if backlog.holders(number) and self._may_take(segment, first_places=COPIES):
+                if backlog.holders(number) and self._may_take(segment, COPIES, _WRITING_S):
                     try:
                         with self._storing(segment, "copying"):
                             await self._mirror.copy(segment, is_behind=self._is_behind())
@@ -189,10 +190,10 @@ class Archiver:
                             self._uncopyable = number
                         await asyncio.sleep(REPORT_S)
 
-    def _may_take(self, segment: Segment, first_places: int) -> bool:
+    def _may_take(self, segment: Segment, first_places: int, grace_s: float = 0.0) -> bool:
         backlog = self._backlog
         wait_s = STAND_IN_S * max(backlog.place(segment.number) - first_places + 1, 0)
-        is_due = not wait_s or self._node.now() >= segment.time + wait_s
+        is_due = not wait_s or self._node.now() >= segment.time + grace_s + wait_s
         lacking = segment.number in backlog.pending and segment.number not in backlog.own.held
         return is_due and lacking and not self._disk_error
 
