@@ -219,25 +219,24 @@ def coverage(config: Config, out: Path, wanted: Wanted, operator: str | None) ->
     --area-event takes all the traffic round that event, while it lasted.
     """
 
-    async def read() -> pa.Table:
-        async with stored(config, wanted, operator) as (history, extent, selection, registry):
-            found = await episodes.find(
-                history.store, wanted.episodes, await last_step(config, history.store)
-            )
-            if found.events:
-                chosen, _ = await wanted._replace(episodes=[]).selection(history.store, 0)
-                selection = found.surroundings(chosen)
-            if operator is None:
-                return await checked.by_cell(
-                    export.verdicts(history, extent, selection, lists=False)
-                )
-            from skywatch.live.gateway import own_rows
+    async def verdicts() -> AsyncIterator[pa.Table]:
+        from skywatch.live.gateway import own_rows
 
-            return await checked.by_cell(
-                own_rows.verdicts(history, extent, selection, operator, registry)
-            )
+        plain = wanted._replace(episodes=[])
+        async with stored(config, plain, operator) as (history, extent, within, registry):
+            last = await last_step(config, history.store) if wanted.episodes else 0
+            parts = await episodes.traffic_of(history.store, wanted.episodes, last, within)
+            for count, part in enumerate(parts):
+                async for table in (
+                    export.verdicts(history, extent, part, lists=False)
+                    if operator is None
+                    else own_rows.verdicts(history, extent, part, operator, registry)
+                ):
+                    for earlier in parts[:count]:
+                        table = table.filter(~earlier.has(table))
+                    yield table
 
-    _write(asyncio.run(read()), out, "rows of coverage")
+    _write(asyncio.run(checked.by_cell(verdicts())), out, "rows of coverage")
 
 
 def _write_recording(

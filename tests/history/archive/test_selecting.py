@@ -300,6 +300,11 @@ def test_an_area_event_has_its_incidents_its_jammed_aircraft_and_what_merged_int
         assert name in found.events
         found = await episodes.find(store, ["000002-1000"], writer.last)
         assert found.spells == [(2, (970, math.inf))]
+        both = await episodes.traffic_of(store, [name, "000002-1000"], writer.last, Selection())
+        assert [(each.period, each.aircraft) for each in both] == [
+            ((960, 1130), None),
+            ((-math.inf, math.inf), {2}),
+        ]
         with pytest.raises(InputError, match="no incident 000009-1000"):
             await episodes.find(store, ["000009-1000"], writer.last)
 

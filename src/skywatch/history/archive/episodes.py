@@ -12,7 +12,7 @@ from skywatch.core.engine.judging.incidents import CLEARING_S
 from skywatch.formats.alerts import Alert, AreaEvent, Jam
 from skywatch.formats.spells import Spell, whole_spells
 from skywatch.formats.steps import Step, decode_step
-from skywatch.history.archive.selection import Circles, Period, Selection
+from skywatch.history.archive.selection import Circles, Period, Selection, Spells
 from skywatch.storage.log import Store
 from skywatch.storage.log.search import bisect_log
 
@@ -67,6 +67,16 @@ async def find(store: Store, names: Collection[str], last: int) -> Episodes:
         found.events.update({n: reader.events[n] for n in reader.names if n in reader.events})
         found.spells.extend(reader.spells())
     return found
+
+
+async def traffic_of(
+    store: Store, names: Collection[str], last: int, within: Selection
+) -> list[Selection]:
+    """Each event's surroundings, and each incident's aircraft. They may overlap."""
+    each = [await find(store, [name], last) for name in names]
+    own = [spell for found in each if not found.events for spell in found.spells]
+    incidents = [within._replace(spells=(*within.spells, Spells(own)))] if own else []
+    return [found.surroundings(within) for found in each if found.events] + incidents or [within]
 
 
 async def _read(store: Store, name: str, since: int, last: int) -> "_Reader":
