@@ -23,8 +23,8 @@ from skywatch.history.archive.uploading import Uploader
 if TYPE_CHECKING:
     from skywatch.history.archive.retention import Thinner
 
-LINK_BYTES_PER_S: Final = 180e6
-"""That a data centre's archivers take from each other one. A link also carries live traffic."""
+LINK_BYTES_PER_S: Final = 220e6
+"""That a data centre's archivers take from each other one. With live traffic it makes 3 Gbit/s."""
 NEW_BYTES_PER_S: Final = 30e6
 """Of a new segment, unless the archive is behind. A burst would queue ahead of live traffic."""
 SCRUB_BYTES_PER_S: Final = 32e6
