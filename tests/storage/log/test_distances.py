@@ -176,6 +176,52 @@ async def test_with_a_data_centre_away_both_lanes_come_near_and_the_idle_one_fir
     assert len(moves) == 2 and writer not in placer.placed
 
 
+@pytest.mark.parametrize("home", ["a1", "a2"])
+async def test_with_a_data_centre_away_each_writer_brings_its_lanes_to_its_own_server(
+    links, monkeypatch, home
+):
+    """Or one server would lead nearly all, and copy them by itself at the return."""
+    leaders, links = {"x": "b1", "y": "a1"}, Links(links.access, home)
+    await measure(links, a=0.001, b=0.08, c=0.02)
+
+    async def group_of(_links, lane):
+        return Group(leaders[lane], sorted({"a1", "a2", "b1"} - {leaders[lane]}), ["c1", "c2"])
+
+    async def move(_placer, _writer, lane, _source, target):
+        leaders[lane.name] = target
+
+    monkeypatch.setattr(placement, "group_of", group_of)
+    monkeypatch.setattr(Placer, "_move", move)
+    writer = Writer("log", [NatsLane(links, name) for name in leaders], [START, START])
+    for name in ["c1", "c2"] * 10:
+        links.all[name].age()
+    for _ in range(3):
+        await Placer(links, None).improve([writer], home)
+    assert leaders == {"x": home, "y": home}
+
+
+def test_a_lane_in_use_with_four_of_five_replicas_gets_a_rest_in_which_to_leap(monkeypatch):
+    async def group_of(_links, lane):
+        leader = {"x": "a2", "y": "b1"}[lane]
+        return Group(leader, sorted({"a1", "a2", "b1", "b2"} - {leader}), ["c1"])
+
+    async def scenario(_world):
+        servers = (Server(n, "", 0, 0, datacenter=n[0]) for n in ("a1", "a2", "b1", "b2", "c1"))
+        await measure(links := Links(Access(tuple(servers), ""), "a2"), a=0.001, b=0.08, c=0.02)
+        for _ in range(60):
+            links.all["c1"].age()
+        writer = Writer("log", [NatsLane(links, name) for name in "xy"], [START, START])
+        placer, used = Placer(links, Keeper([])), ""
+        for _ in range(60):
+            await placer.improve([writer], "a2")
+            await asyncio.sleep(1)
+            used += writer.lanes[0].name
+        return used
+
+    monkeypatch.setattr(placement, "group_of", group_of)
+    assert 5 <= fake.simulate(scenario, 0).count("y") <= 10
+
+
 def test_a_new_writer_starts_on_the_lane_with_the_nearer_leader():
     async def scenario(world):
         log = await world.store("a").log("x")

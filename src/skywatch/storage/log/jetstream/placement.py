@@ -27,6 +27,7 @@ from skywatch.storage.log.writer import Writer
 _SECOND_LOOK_S: Final = 0.15
 _ASKS: Final = 20
 _REST_S: Final = 8.0  # between moves of a lane; a change of leader stalls a replica's copy for 5 s
+_TURN_S: Final = 60.0  # between rests of the lane in use, which must leap while a server is gone
 _BRIEF_REST_S: Final = 1.5  # while the third replica is away, and so copies nothing
 
 
@@ -128,15 +129,18 @@ class Placer:
             return False
         local = groups[-1].leader == home and not writer.has_standby
         nearer = self._distance_s(groups[-1].leader) < self._distance_s(groups[0].leader)
-        if (local or nearer) and self._is_rested(lanes[-1]):
+        away = filter(self._is_in_a_datacenter, self._links.all.keys() & groups[0].behind)
+        must_leap = any(self._links.all[name].is_gone for name in away)
+        rest_s = _REST_S if local or nearer else _TURN_S
+        if (local or nearer or must_leap) and all(self._is_rested(it, rest_s) for it in lanes):
             self._change_to(writer, lanes[-1])
         return True
 
     async def _bring_near(self, writer: Writer, lanes: list[Lane], groups: list[Group]) -> bool:
         """The writer then uses each lane for a while, since only an idle one leaps."""
 
-        def drawbacks(name: str) -> tuple[bool, float]:
-            return name in self._links.slow, self._distance_s(name)
+        def drawbacks(name: str) -> tuple[bool, float, int]:
+            return name in self._links.slow, self._distance_s(name), self._turn(name)
 
         nearest = [min([group.leader, *group.current], key=drawbacks) for group in groups]
         if move := _towards(nearest, groups):
@@ -182,8 +186,15 @@ class Placer:
         group = await group_of(self._links, lane.name)
         lane.leader = group.leader if group else ""
         if group:
-            group.current.sort(key=self._distance_s, reverse=True)
+            group.current.sort(key=lambda name: (-self._distance_s(name), self._turn(name)))
         return group
+
+    def _turn(self, machine: str) -> int:
+        """Each machine has its own order of the servers that are equally near, its home first.
+
+        That evens out the leaders, each of whose servers copies only so fast to one that returns.
+        """
+        return [*self._links.all, machine].index(machine)
 
     def _distance_s(self, machine: str) -> float:
         return link.distance_s if (link := self._links.all.get(machine)) else math.inf
