@@ -15,7 +15,10 @@ Only the chosen one was built.
 
 **The check.** tests/cluster/test_rescore.py runs a cluster in which 12 of 40 sites are corrected and 16 receivers join. Half of each happens under traffic, and half of the newcomers stay on probation. One or two ingest nodes or scorers are then frozen for 8 to 15 s.
 
+The three scripts that first showed the bugs now give 11 changes in 8,930 clean verdicts for corrected sites, where they gave 2,620; 20 in 11,729 for probation, where they gave 2,768; and no unpaired message after an outage, where they gave 485 to 972.
+
 **What is left.** We first compared from the cluster's very first second, and 0.9% and 2.0% of verdicts changed in two runs, with no incident. Nearly all were between `clean` and `insufficient_coverage`, in aircraft that few receivers heard while their clocks were being learned. The cluster's calibrator goes by the wall clock and the offline one by the ticks, so they cannot agree exactly. The check therefore begins after 45 s.
+A stop of the whole cluster for about a minute, with feeders that kept their frames, leaves 4.0% changed in both directions, and no incident. The likely cause is that the cluster judges such a backlog faster than its calibrator publishes, but that was not traced.
 Other shards may have taken the same entries a tick sooner or later, and a fault in the first shard alone is applied to all aircraft. The check has one shard.
 
 **Cost.** A new release's intake is not tried, since the logs hold its output. `score` on an export still does that. A period in which the cluster was stopped has only what its feeders sent afterwards, as before.

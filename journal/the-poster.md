@@ -18,4 +18,4 @@
 
 **The check.** tests/cluster/test_poster.py freezes the poster and sees alerts go on, then kills it and its dispatcher, and sees every alert posted.
 
-**Cost.** After an error in the poster, posts wait for a new process to load, which takes about 2 s more than restarting a task did.
+**Cost.** Each dispatcher of a cluster with webhooks has one more process, with 80 MB of its own. It took 1.2 to 1.4 s of processor time to load, and about 0.5% of a core with two addresses. After an error in the poster, posts wait for a new process to load, which takes about 2 s more than restarting a task did.

@@ -19,7 +19,7 @@ import uvloop
 
 from skywatch.base.children import LENGTH, name_process
 from skywatch.base.log_format import configure_logging
-from skywatch.cluster.config import decode_config
+from skywatch.cluster.config import NodeSpec, decode_config
 from skywatch.cluster.health import POSTER
 from skywatch.cluster.node import Node
 from skywatch.cluster.runtime import run_node
@@ -34,7 +34,7 @@ class Greeting(msgspec.Struct):
 
     folder: str
     config: bytes
-    name: str  # the dispatcher's
+    spec: NodeSpec  # the dispatcher's
 
 
 async def _request(requests: asyncio.StreamReader) -> bytes:
@@ -42,6 +42,7 @@ async def _request(requests: asyncio.StreamReader) -> bytes:
 
 
 async def _serve(requests: asyncio.StreamReader, answers: int, node: Node) -> None:
+    node.ready()
     failing, asked_at = Failing(), -math.inf
 
     def tell(newest: Failing) -> None:
@@ -65,7 +66,7 @@ async def _main() -> None:
     await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin.buffer)
     greeting = msgspec.json.decode(await _request(requests), type=Greeting)
     config = decode_config(Path(greeting.folder), greeting.config)
-    await run_node(config, config.layout.node(greeting.name), partial(_serve, requests, answers))
+    await run_node(config, greeting.spec, partial(_serve, requests, answers))
 
 
 if __name__ == "__main__":

@@ -18,12 +18,19 @@ class Posters(Processes):
     """A standby keeps one that follows the registry and the alerts, so that no page waits."""
 
     def __init__(self, node: Node) -> None:
-        greeting = Greeting(str(node.config.folder), node.config.encode(), node.name)
-        super().__init__(node.facts, POSTER, msgspec.json.encode(greeting))
-        self._registry = node.registry
+        super().__init__(node.facts, POSTER)
+        self._node = node
 
     def is_wanted(self) -> bool:
-        return any(each.webhooks for each in self._registry.operators.values())
+        return any(each.webhooks for each in self._node.registry.operators.values())
+
+    async def prepare(self) -> asyncio.subprocess.Process:
+        """Storage may have moved to other machines since the dispatcher started."""
+        if not self._spare or self._spare.returncode is not None:
+            config = msgspec.structs.replace(self._node.config, layout=self._node.newest_layout)
+            greeting = Greeting(str(config.folder), config.encode(), self._node.spec)
+            self._greeting = msgspec.json.encode(greeting)
+        return await super().prepare()
 
     async def post(self, node: Node) -> None:
         """One poster's time on duty."""
