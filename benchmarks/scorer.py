@@ -26,7 +26,7 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.formats.receptions import Header, encode_entry, first_id_of, numbered
 from skywatch.formats.tick import Bookmark, Progress, SavedTick, decode_tick, encode_tick
-from skywatch.history.models.parts import Models, cell_arrays
+from skywatch.history.models.parts import Models, calibration_arrays, cell_arrays
 from skywatch.history.models.versions import NO_VERSION, next_version
 from skywatch.live.delivery.regions import Regions
 from skywatch.live.learning.calibrator import WHOLE_EVERY
@@ -42,6 +42,7 @@ HUB = replace(SCENARIOS["growth"], receivers=1501, aircraft=900, hub_copies=340)
 WORLDS = {
     "peak": (SCENARIOS["peak"], 3, 0.2),
     "growth": (SCENARIOS["growth"], 12, 0.4),
+    "world": (replace(SCENARIOS["world"], other_frames=0), 12, 0.4),
     "hub": (HUB, 3, 0.2),
 }
 """Each with its number of shards, which is also that of its ingest nodes, and their tick."""
@@ -57,8 +58,7 @@ class Recorder(Pipeline):
         if (model := self.model) is not self._saved:
             if not self._saved or model.cells is not self._saved.cells:
                 self._save(CELLS, cell_arrays(model.sites, model.cells), now)
-            parts = {name: getattr(model, name) for name in ("clocks", "radios", "zones")}
-            self._save(CALIBRATION, parts, now)
+            self._save(CALIBRATION, calibration_arrays(model), now)
         self._saved = model
         own = batch.only(lambda addresses: shard_of(addresses, self._shards) == 0)
         self.ticks.append((now, own, len(self.logs[CALIBRATION])))
