@@ -37,7 +37,7 @@ from skywatch.storage.log import Entry
 from skywatch.testbed.simulator.scenario import SCENARIOS
 from skywatch.testbed.simulator.simulation import START, Simulation
 
-SECONDS, UNTIMED_S = 26, 14
+SECONDS, UNTIMED_S = 65, 45
 HUB = replace(SCENARIOS["growth"], receivers=1501, aircraft=900, hub_copies=340)
 WORLDS = {
     "peak": (SCENARIOS["peak"], 3, 0.2),

@@ -3,7 +3,7 @@
 import math
 import operator
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from itertools import chain
 from typing import Final
 
@@ -149,7 +149,7 @@ class Batcher:
             yield from self._parse_reads(reads, feeds, connections)
 
     def _parse_reads(
-        self, reads: Reads, feeds: Array, connections: Sequence[Connection]
+        self, reads: Reads, feeds: Array, connections: list[Connection] | Array
     ) -> Iterator[Array]:
         yield from self._parser.parse_reads(reads, feeds, self._time)
         for index, rest in self._parser.unfinished.items():

@@ -102,7 +102,7 @@ def age_of(link: socket.socket) -> float:
 class Sweep(NamedTuple):
     changed: list[Connection]  # those that have opened or closed, or have more in `unread`
     behind: bool = False  # it left some bytes in the sockets
-    plain: tuple[Connection, ...] = ()
+    plain: Array = np.zeros(0, object)  # of Connections
     reads: Reads = Reads(np.zeros(0, np.uint8), np.zeros(0, np.int64), np.zeros(0, np.int64))
     """For each plain connection, the bytes that are not in `unread`: usually all of them."""
     feeds: Array = np.zeros(0, np.int64)  # of each, as it was before the sweep

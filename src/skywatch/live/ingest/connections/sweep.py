@@ -5,18 +5,18 @@ buffers hold the bytes instead, and TCP slows any feeder that sends more than a 
 """
 
 import contextlib
-import operator
 import select
 import socket
 import ssl
 import struct
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from skywatch.base.jit import Array
+from skywatch.base.records import join
 from skywatch.live.ingest.connections.connection import Connection, Sweep
 from skywatch.live.ingest.connections.direct import DirectReader
 
@@ -38,12 +38,15 @@ CONNECTIONS_PER_SENDER: Final = 4
 _READ_BYTES = 16 * 1024  # the longest TLS record, so that none is left half read
 _LEAST_CHARGE = 256  # bytes, for a read
 _WIDE_BYTES = 4 * 1024 * 1024  # Linux allows half of the largest `tcp_rmem`, usually 3 MiB
-_SENDER = operator.attrgetter("sender")
+_PLAIN = np.dtype(
+    [("id", "i8"), ("feed", "i8"), ("receiver", "i8"), ("file", "i4"), ("unfinished", "?")], True
+)
 
 
 class Roll(NamedTuple):
     staying: list[tuple[int, Connection]]  # with its receiver, oldest first, and without hubs
     receivers: Array  # of those
+    feeds: Array  # the same; -1 for a relay, and until a sweep has been cut
     spooling: set[int]  # the ones that use `skywatch feed`
     away: list[Connection]  # sent away, and still open
     hubs: list[Connection]  # that are staying, oldest first
@@ -55,22 +58,23 @@ class _Plain:
     They are in the order of their receivers, so that two nodes read a receiver at about one time.
     """
 
-    def __init__(self, connections: Iterable[Connection]) -> None:
-        self.connections = tuple(sorted((c for c in connections if c.is_plain), key=_SENDER))
-        self._places = {each: place for place, each in enumerate(self.connections)}
-        self.files = np.array([each.socket.fileno() for each in self.connections], np.int32)
-        self.feeds = np.array([each.feed for each in self.connections], np.int64)
-        self.receivers = np.array([each.sender for each in self.connections], np.int64)
-        self.unfinished = np.array([bool(each.unread) for each in self.connections], bool)
+    def __init__(self) -> None:
+        self.connections, self.columns = np.zeros(0, object), np.zeros(0, _PLAIN)
 
-    def refresh(self, connections: Iterable[Connection]) -> list[int]:
-        """Returns the places of those that are plain."""
-        places = [self._places[each] for each in connections if each in self._places]
-        for place in places:
-            each = self.connections[place]
-            self.feeds[place], self.receivers[place] = each.feed, each.sender
-            self.unfinished[place] = bool(each.unread)
-        return places
+    def refresh(self, places: list[int], changed: Collection[Connection]) -> None:
+        """Look again at the connections in these places, and add or drop those that changed."""
+        self.columns[places] = [*map(_columns_of, self.connections[places])]
+        if changed:
+            stays = ~np.isin(self.columns["id"], [*map(id, changed)])
+            new = [each for each in changed if each.is_plain and not each.closed]
+            columns = join([self.columns[stays], np.array([*map(_columns_of, new)], _PLAIN)])
+            order = np.argsort(columns["receiver"], kind="stable")
+            self.connections = np.append(self.connections[stays], np.array(new, object))[order]
+            self.columns = columns.take(order)
+
+
+def _columns_of(plain: Connection) -> tuple[object, ...]:
+    return id(plain), plain.feed, plain.sender, plain.socket.fileno(), bool(plain.unread)
 
 
 class Feeders:
@@ -82,9 +86,9 @@ class Feeders:
         self._sweeps, self._saved = 0, SAVED_SWEEPS
         self._poller = select.epoll()  # of those that are not plain
         self._reader = DirectReader(_READ_BYTES)
-        self._plain: _Plain | None = None  # None after a change
-        self._roll: Roll | None = None  # the same
-        self._handed: list[Connection] = []  # by the last sweep, whose taker may have changed them
+        self._plain = _Plain()
+        self._roll: Roll | None = None  # None after a change
+        self._handed: list[int] = []  # places there, which the last sweep's taker may have changed
         self._open: dict[int, Connection] = {}  # by file, oldest first
         self._by_sender: defaultdict[int | str, list[Connection]] = defaultdict(list)
         self._changed: dict[Connection, None] = {}
@@ -103,11 +107,19 @@ class Feeders:
     @property
     def roll(self) -> Roll:
         if self._roll is None:
-            staying = [(c.sender, c) for c in self if isinstance(c.sender, int) and not c.sent_away]
+            staying, feeds, spooling, away, hubs = [], [], set(), [], []
+            for each in self._open.values():  # once, since few of them are in the cache
+                if each.sent_away:
+                    away.append(each)
+                elif isinstance(each.sender, str):
+                    hubs.append(each)
+                else:
+                    staying.append((each.sender, each))
+                    feeds.append(each.feed)
+                    if each.relay:
+                        spooling.add(each.sender)
             receivers = np.array([row for row, _ in staying], np.int64)
-            spooling = {row for row, each in staying if each.relay}
-            hubs = [c for c in self if c.is_hub and not c.sent_away]
-            self._roll = Roll(staying, receivers, spooling, [c for c in self if c.sent_away], hubs)
+            self._roll = Roll(staying, receivers, np.array(feeds, np.int64), spooling, away, hubs)
         return self._roll
 
     @property
@@ -124,25 +136,25 @@ class Feeders:
         if connection.is_hub:
             _widen(connection.socket)
         self._open[connection.socket.fileno()] = connection
-        self._changed[connection] = self._plain = self._roll = None
+        self._changed[connection] = self._roll = None
         if not connection.is_plain:
             self._poller.register(connection.socket, select.EPOLLIN)
 
     def sweep(self, resting: Array | None = None) -> Sweep:
         """It passes over the plain connections whose feeds are `resting`."""
         self._sweeps += 1
-        known = self._plain = self._plain or _Plain(self._open.values())
-        known.refresh(self._handed)
-        self.behind, new = False, known.refresh(self._changed)
-        plain, files = known.connections, known.files
+        self._plain.refresh(self._handed, self._changed)
+        self.behind, self._roll = False, None if self._changed else self._roll  # they get feeds
+        plain, known = self._plain.connections, self._plain.columns
+        feeds, files, unfinished = known["feed"], known["file"].copy(), known["unfinished"]
         if resting is not None:  # a new connection's feed is -1
-            files = np.where(np.append(resting, False)[known.feeds], np.int32(-1), files)
+            files[np.append(resting, False)[feeds]] = -1
         reads = self._reader.read(files)
         is_full = reads.sizes == _READ_BYTES
         room = SWEEP_BYTES - _READ_BYTES * int(np.count_nonzero(is_full))
-        unusual = (reads.sizes == 0) | is_full | known.unfinished
-        unusual[new] = True
-        first = {plain[index]: reads.of(index) for index in np.flatnonzero(unusual).tolist()}
+        unusual = (reads.sizes == 0) | is_full | unfinished | (feeds < 0)
+        self._handed = np.flatnonzero(unusual).tolist()
+        first = {plain[index]: reads.of(index) for index in self._handed}
         for index in np.flatnonzero(reads.sizes == 0).tolist():
             _end_by_reset(plain[index].socket, wanted=False)
             self._forget(plain[index])
@@ -155,10 +167,8 @@ class Feeders:
             connection.unread += data
         self.busy = any(len(data) == _READ_BYTES for data in first.values())
         self._read_backlogs([c for c, data in first.items() if self._may_have_more(c, data)], room)
-        self._handed, self._changed = list(first | self._changed), {}
-        return Sweep(
-            self._handed, self.behind, plain, reads, known.feeds, known.receivers, known.unfinished
-        )
+        changed, self._changed = list(first | self._changed), {}
+        return Sweep(changed, self.behind, plain, reads, feeds, known["receiver"], unfinished)
 
     def reassign(self, connection: Connection, receiver: int) -> None:
         """The next sweep gives it as a new connection of that receiver."""
@@ -255,7 +265,7 @@ class Feeders:
             self._poller.unregister(connection.socket)
         connection.socket.close()
         connection.closed = True
-        self._changed[connection] = self._plain = self._roll = None
+        self._changed[connection] = self._roll = None
 
 
 def _end_by_reset(link: socket.socket, *, wanted: bool) -> None:

@@ -66,7 +66,7 @@ class Awaited:
         if batcher.is_thawing:
             return receivers
         stopped = self._flows.stopped(feeds, now, self._congestion.were_late(receivers))
-        sending = self._flows.sending(feeds, now)
+        sending = self._flows.sending(feeds if len(stopped) else stopped, now)
         silent, others = map(batcher.feeds.receivers.take, (stopped, sending))
         silent = silent[~np.isin(silent, others, kind="table")]  # it may have dialled again
         awaited = np.array([*self._resends.receivers, *self.spools.left], np.int64)

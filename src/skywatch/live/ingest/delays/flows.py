@@ -28,21 +28,22 @@ _FLOW = np.dtype(
         ("usual", "f8"),  # frames a second
         ("latest", "f8"),  # the same, in the last span that it sent throughout
         ("frames", "f8"),  # in this span
-        ("spans", "f4", _SPANS),  # the frames of each that it sent throughout, or NaN
     ]
 )
-_UNHEARD = np.array([(-np.inf, np.inf, 0, 0, 0, 0, np.nan)], _FLOW)
+_UNHEARD = np.array([(-np.inf, np.inf, 0, 0, 0, 0)], _FLOW)
 
 
 class Flows:
     def __init__(self) -> None:
         self._flows: Array = np.zeros(0, _FLOW)
+        self._spans = np.zeros((0, _SPANS), "f4")  # the frames of each sent throughout, or NaN
         self._span = 0
 
     def collapsed(self, frames: Array, now: float) -> Array:
         """Takes a tick's count of frames by feed, and returns the feeds that are behind."""
         if (more := len(frames) - len(self._flows)) > 0:
             self._flows = np.append(self._flows, _UNHEARD.repeat(more))
+            self._spans = np.pad(self._spans, ((0, more), (0, 0)), constant_values=np.nan)
         if (span := int(now // _SPAN_S)) > self._span:
             self._end_span()
             self._span = span
@@ -62,21 +63,19 @@ class Flows:
 
     def stopped(self, feeds: Array, now: float, were_late: Array) -> Array:
         """Those of these open feeds that fell silent all at once, while they were busy or late."""
-        flows = self._flows
-        is_busy = np.minimum(flows["usual"][feeds], flows["latest"][feeds]) >= BUSY_FRAMES_PER_S
-        silent_s = now - flows["heard"][feeds]
-        return np.asarray(
-            feeds[(is_busy | were_late) & (silent_s > LIVE_S) & (silent_s < AFTER_CUT_S)]
-        )
+        flows = self._flows.take(feeds)
+        is_busy = np.minimum(flows["usual"], flows["latest"]) >= BUSY_FRAMES_PER_S
+        is_silent = (now - flows["heard"] > LIVE_S) & (now - flows["heard"] < AFTER_CUT_S)
+        return np.asarray(feeds[(is_busy | were_late) & is_silent])
 
     def _end_span(self) -> None:
         """The usual flow is a median, so that a burst of backlog does not raise it."""
         flows, began = self._flows, self._span * _SPAN_S
         is_whole = (flows["since"] < began) & (flows["heard"] > began + _SPAN_S - LIVE_S)
-        flows["spans"][:, self._span % _SPANS] = np.where(is_whole, flows["frames"], np.nan)
+        self._spans[:, self._span % _SPANS] = np.where(is_whole, flows["frames"], np.nan)
         rows = np.flatnonzero(is_whole)
         flows["latest"][rows], flows["frames"] = flows["frames"][rows] / _SPAN_S, 0
-        spans = np.sort(flows["spans"][rows])
+        spans = np.sort(self._spans[rows])
         known = np.count_nonzero(~np.isnan(spans), axis=1)
         middle = spans[np.arange(len(rows)), (known - 1) // 2]
         flows["usual"][rows] = np.where(known >= _FEWEST_SPANS, middle / _SPAN_S, 0.0)
