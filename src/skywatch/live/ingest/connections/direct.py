@@ -9,7 +9,9 @@ import numpy as np
 from numba import types
 
 from skywatch.base.jit import Array, kernel
+from skywatch.base.sharing import both
 
+_MANY = 2000  # sockets, which take over 10 ms
 _recv = types.ExternalFunction("recv", types.intp(types.intc, types.intp, types.intp, types.intc))
 
 
@@ -39,14 +41,19 @@ class DirectReader:
         if (room := len(files) * self._most_bytes) > len(self._buffer):
             self._buffer = np.empty(2 * room, np.uint8)  # only the pages that are used cost memory
         starts, sizes = np.empty((2, len(files)), np.int64)
-        _read(files, self._buffer.ctypes.data, self._most_bytes, starts, sizes)
+
+        def read_part(first: int, end: int) -> None:
+            at, buffer = first * self._most_bytes, self._buffer.ctypes.data
+            _read(files[first:end], buffer, at, self._most_bytes, starts[first:], sizes[first:])
+
+        half, are_many = len(files) // 2, bool(np.count_nonzero(files >= 0) > _MANY)
+        both(lambda: read_part(0, half), lambda: read_part(half, len(files)), are_many)
         return Reads(self._buffer, starts, sizes)
 
 
 @kernel
-def _read(files: Array, address: int, most_bytes: int, starts: Array, sizes: Array) -> None:
-    at = 0
+def _read(files: Array, address: int, at: int, most: int, starts: Array, sizes: Array) -> None:
     for index, file in enumerate(files):
         starts[index] = at
-        sizes[index] = _recv(file, address + at, most_bytes, 0) if file >= 0 else -1
+        sizes[index] = _recv(file, address + at, most, 0) if file >= 0 else -1
         at += max(sizes[index], 0)
