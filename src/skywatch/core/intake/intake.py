@@ -6,14 +6,11 @@ gives each connection a feed of its own.
 
 from collections import deque
 from collections.abc import Iterable
-from functools import partial
-from typing import NamedTuple
 
 import numpy as np
 
 from skywatch.base import edition
 from skywatch.base.jit import Array
-from skywatch.base.sharing import both
 from skywatch.core.intake import fixes, lag, passes, stations
 from skywatch.core.intake.feeds import FEED
 from skywatch.core.intake.merging import RADIOS
@@ -30,16 +27,6 @@ from skywatch.core.intake.steadiness import find_steady
 
 _SQUITTERS_TOLD = 1 << 17  # rows of a table by hash. Two that share a row are both told.
 _FLOORS_KEPT_S = 5.0  # at least. A clock is mended in 2 s, unless its machine is cut off.
-_MANY_FRAMES = 4000
-
-
-class _Part(NamedTuple):
-    frames: Array
-    notes: Array
-    feeds: int
-    positions: int
-    identifications: int
-    unplaced: int
 
 
 class Intake:
@@ -58,36 +45,24 @@ class Intake:
         return self.take_parts([frames], now)
 
     def take_parts(self, parts: Iterable[Array], now: float) -> Batch:
-        """The same, but in parts that share no feed. Each must last until two more are made.
-
-        One part's frames are classified while the feeds of the one before are followed.
-        """
+        """The same, but in parts that share no feed. Each may overwrite the one before."""
         if now > self._floors_at + _FLOORS_KEPT_S:
             tracks, self._floors_at = self._feeds["track"], now
             self._floors.append(np.where(tracks["epoch"], tracks["floor"], np.inf))
-        first = next(parts := iter(parts))
-        batches, last = [], self._classify(first)
-        for frames in parts:
-            self._make_room(last.feeds)
-            is_long = min(len(frames), len(last.frames)) > _MANY_FRAMES
-            work = partial(self._classify, frames), partial(self._pick, last, now)
-            last, batch = both(*work, is_long)
-            batches.append(batch)
-        self._make_room(last.feeds)
-        batches.append(self._pick(last, now))
+        batches = [self._pick(frames, now) for frames in parts]
         uptimes = np.zeros(len(self._feeds), UPTIME)
         told = passes.tell_spans(self._feeds, float(now), uptimes)
         batch = batches[0] if len(batches) == 1 else joined(batches)
         return batch._replace(uptimes=uptimes[:told].copy())
 
-    def _classify(self, frames: Array) -> _Part:
+    def _pick(self, frames: Array, now: float) -> Batch:
         notes = np.empty(len(frames), passes.NOTE)
         keeps_nacp = edition.in_force >= 3  # engine 5 would take those frames for a lost fix
-        count, *counts = passes.classify(frames, notes, self._fixes, self._feeds, keeps_nacp)
-        return _Part(frames, notes[:count], *counts)
-
-    def _pick(self, part: _Part, now: float) -> Batch:
-        frames, notes, _, positions, identifications, others = part
+        count, feeds, positions, identifications, others = passes.classify(
+            frames, notes, self._fixes, self._feeds, keeps_nacp
+        )
+        notes = notes[:count]
+        self._make_room(feeds)
         receptions, squitters = np.zeros(positions, RECEPTION), np.zeros(identifications, SQUITTER)
         unplaced = np.zeros(others, RECEPTION)
         # Two passes, since the last frame of a flush shows how long the first one waited.
@@ -97,7 +72,7 @@ class Intake:
             done = passes.follow_feeds(
                 frames, notes, done, self._feeds, self._radios, seen.table, seen.regions, seen.used
             )
-            if done == len(notes):
+            if done == count:
                 break
             seen.repack(self._feeds)
         named, kept = passes.pick(

@@ -31,7 +31,7 @@ class Parser:
     """Uses its memory again, since fresh pages cost more than the parsing."""
 
     def __init__(self) -> None:
-        self._room = self._last_room = np.zeros(0, FRAME)
+        self._room: Array = np.zeros(0, FRAME)
         self._count = 0
         self.frames_by_read: Array = np.zeros(0, np.int64)  # of the last `parse_reads`
         self.unfinished: dict[int, bytes] = {}  # the same: the frame that each such read ends in
@@ -41,8 +41,7 @@ class Parser:
         return self._room[: self._count]
 
     def _begin(self, size: int) -> None:
-        """Start again, with room for the frames in this many bytes. The last frames stay."""
-        self._room, self._last_room = self._last_room, self._room
+        """Start again, with room for the frames in this many bytes."""
         needed = max(size // SHORTEST_FRAME_BYTES + 1, _LEAST_ROOM)
         if not needed <= len(self._room) <= 8 * needed:
             self._room = np.empty(2 * needed, FRAME)
@@ -54,9 +53,8 @@ class Parser:
         chunks["start"], chunks["length"] = reads.starts, reads.sizes.clip(0)
         chunks["feed"], chunks["time"] = feeds, time
         firsts = np.flatnonzero(np.diff(reads.starts // _BYTES_AT_ONCE, prepend=-1)).tolist()
-        most_bytes = _BYTES_AT_ONCE + int(reads.sizes.max(initial=0))
+        self._begin(_BYTES_AT_ONCE + int(reads.sizes.max(initial=0)))
         for first, end in pairwise([*firsts, len(chunks)]):
-            self._begin(most_bytes)
             self._count = _parse_chunks(reads.data, chunks[first:end], self._room)
             yield self.frames
         cut = np.flatnonzero(chunks["used"] < chunks["length"]).tolist()
