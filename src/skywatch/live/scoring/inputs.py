@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Final
 
 from skywatch.cluster.logs import Shard
-from skywatch.core.intake.records import BACKLOG, empty_batch
+from skywatch.core.intake.records import BACKLOG, EXCESS, empty_batch
 from skywatch.formats.receptions import decode_batch, decode_header, slice_of
 from skywatch.formats.tick import Consumed, Progress
 from skywatch.live.ingest.for_scorers.slices import (
@@ -129,4 +129,5 @@ def read_slice(number: int, payload: bytes, shard: Shard) -> Slice:
         return piece
     is_live = batch.receptions["server_time"] > header.through - BEHIND_S
     is_live &= batch.receptions["flags"] & BACKLOG == 0
+    is_live |= batch.receptions["flags"] & EXCESS != 0  # the engine skips these
     return piece._replace(mostly_live=2 * int(is_live.sum()) >= len(is_live))
