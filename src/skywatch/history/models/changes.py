@@ -10,7 +10,7 @@ import numpy as np
 
 from skywatch.base.bits import lowest_bit, without_lowest
 from skywatch.base.errors import FormatError
-from skywatch.base.jit import Array, kernel
+from skywatch.base.jit import Array, jit, kernel
 
 _WORD = 64  # rows
 
@@ -28,17 +28,19 @@ def between(before: Array, after: Array) -> Changes:
     _flag(flipped, columns, flags)
     starts = _starts(flags)
     changes = Changes(columns, flags, np.zeros(starts[-1], np.uint8))
-    _exchange(flipped, changes, starts, False)
+    _exchange(flipped, changes, starts, flipped[:0].ravel())
     return changes
 
 
-def apply(changes: Changes, table: Array) -> None:
+def apply(changes: Changes, before: Array, table: Array) -> None:
+    """Fill the table with what `before` becomes."""
     columns, flags, flips = changes
     starts, (words, rest) = _starts(flags), divmod(len(table), _WORD)
     outside = (flags[:, words:] >> rest).any() or flags[:, words + 1 :].any()
+    outside |= before.shape != table.shape or flags.shape[1] < words + (rest > 0)
     if starts[-1] != len(flips) or outside or (columns >= table.shape[1]).any():
         raise FormatError("damaged model version: its changes do not fit the one before")
-    _exchange(table, changes, starts, True)
+    _exchange(table, changes, starts, before.ravel())
 
 
 def _starts(flags: Array) -> Array:
@@ -57,11 +59,17 @@ def _flag(flipped: Array, columns: Array, flags: Array) -> None:
             flags[place, word] = bits
 
 
-@kernel
-def _exchange(table: Array, changes: Changes, cursors: Array, into_table: bool) -> None:
-    """A word of rows at a time, so that those stay in the cache."""
+@jit
+def _exchange(table: Array, changes: Changes, cursors: Array, before: Array) -> None:
+    """Into the table if there are bytes from `before`, and otherwise out of it.
+
+    It goes a word of rows at a time, so that those are changed while their copy is in the cache.
+    """
+    flat, size, into_table = table.reshape(-1), _WORD * table.shape[1], len(before) > 0
     for word in range(changes.flags.shape[1]):
-        rows = table[word * _WORD :]
+        rows, old, new = table[word * _WORD :], before[word * size :][:size], flat[word * size :]
+        for place in range(len(old)):
+            new[place] = old[place]
         for place, column in enumerate(changes.columns):
             bits, cursor = changes.flags[place, word], cursors[place]
             while bits:

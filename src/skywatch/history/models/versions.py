@@ -11,8 +11,8 @@ from typing import Final, NamedTuple
 
 import msgspec
 import numpy as np
-import zstandard
 
+from skywatch.base.compression import compress, decompress
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.transposing import transpose, transposed
@@ -176,11 +176,11 @@ def _patch(before: Array | None, array: Array) -> _Patch | None:
 
 
 def _compressed(array: Array) -> bytes:
-    return zstandard.compress(array.tobytes(), 1)
+    return compress(array.tobytes())
 
 
 def _expanded(data: bytes | memoryview) -> Array:
-    return np.frombuffer(bytearray(zstandard.decompress(data)), np.uint8)
+    return np.frombuffer(bytearray(decompress(data)), np.uint8)
 
 
 def _apply(patch: _Patch, before: Array | None) -> Array:
@@ -190,13 +190,13 @@ def _apply(patch: _Patch, before: Array | None) -> Array:
     if not patch.relative and patch.columns is None:
         transpose(_expanded(patch.planes).reshape(rows.shape[::-1]), rows)
         return array
-    if patch.relative:
-        assert before is not None
-        rows[:] = _bytes(before)
+    old = rows if before is None or not patch.relative else _bytes(before)
+    assert before is not None or not patch.relative
     if patch.flags is None or patch.columns is None:
+        rows[:] = old
         planes = slice(None) if patch.columns is None else patch.columns
         rows.T[planes] ^= _expanded(patch.planes).reshape(len(rows[:0].T[planes]), patch.rows)
     else:
         flags = _expanded(patch.flags).view(np.int64).reshape(len(patch.columns), -1)
-        changes.apply(changes.Changes(patch.columns, flags, _expanded(patch.planes)), rows)
+        changes.apply(changes.Changes(patch.columns, flags, _expanded(patch.planes)), old, rows)
     return array
