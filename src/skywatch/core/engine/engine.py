@@ -41,6 +41,7 @@ from skywatch.core.model.sites import first_rows
 
 _LEAST_GROWTH = 64  # messages
 _SHRINK_AFTER_TICKS = 300
+_ISLAND = np.dtype([("island", "?")])
 
 
 def _everything(addresses: Array) -> Array:
@@ -195,9 +196,9 @@ class Engine:
 
     def _tick_at(self, model: Model, now: float, issued: float, held_from: float) -> Tick:
         return Tick(
-            float(now), float(issued), model.sites.places, model.all_clocks, self._feeds,
-            self.listening.spans, self._crowd, self._scratch, model.zones, self._delays,
-            self.teaches, float(held_from),
+            float(now), float(issued), model.sites.places, model.all_clocks, self._islands,
+            self._feeds, self.listening.spans, self._crowd, self._scratch, model.zones,
+            self._delays, self.teaches, float(held_from),
         )  # fmt: skip
 
     def _use(self, model: Model) -> None:
@@ -207,7 +208,7 @@ class Engine:
             self._feeds = feeds_of(model, self._first_rows, self._feeds)
             self._crowd = crowd_of(model)
             self._shares, self._delays = self._feeds["share"].copy(), delays_of(self._feeds)
-            self._model = model
+            self._model, self._islands = model, (model.clocks["island"] != 0).view(_ISLAND)
 
     def _group(self, receptions: Array, slots: Array, delivered: Array, tick: Tick) -> None:
         if not (count := len(receptions)):

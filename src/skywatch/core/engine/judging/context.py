@@ -39,6 +39,7 @@ class Tick(NamedTuple):
     issued: float
     sites: Array
     clocks: Array
+    islands: Array  # whether each clock has an `island`. Unlike the clocks, they fit the cache.
     feeds: Rows[Feed]
     spans: Rows[Span]
     crowd: Crowd

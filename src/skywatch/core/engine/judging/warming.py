@@ -19,12 +19,7 @@ from skywatch.core.engine.judging.timing import steady
 from skywatch.core.engine.outcome import VERDICT
 from skywatch.core.engine.sequencing.history.pages import PAGE
 from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, Message
-from skywatch.core.engine.sequencing.warming import (
-    COPY_BYTES,
-    JUDGED_BYTES,
-    MESSAGE_BYTES,
-    warm_feeds,
-)
+from skywatch.core.engine.sequencing.warming import COPY_BYTES, MESSAGE_BYTES, warm_feeds
 from skywatch.core.model.clocks import CLOCK
 
 _CURSORS_AT, _LATE_AT = offset_of(AIRCRAFT, "cursors"), offset_of(AIRCRAFT, "late_verdicts")
@@ -122,7 +117,7 @@ def _warm_rows(sky: Sky, slot: int) -> None:
 @inner
 def _warm_settling(message: Message, track: Track, copies: Rows[Copy]) -> bool:
     """Returns whether it will be timed."""
-    prefetch(message, 2 * LINE, JUDGED_BYTES)
+    prefetch(message, 2 * LINE, MESSAGE_BYTES)
     timed = steady.is_wanted(track, message.claim.time)
     tallied = message.claim.time >= track.fingerprint.rest_until
     count = message.count if timed or tallied else min(message.count, _FIRST_COPIES)

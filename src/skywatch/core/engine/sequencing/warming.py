@@ -4,13 +4,13 @@ import numpy as np
 
 from skywatch.base.cache import LINE, offset_of, prefetch
 from skywatch.base.jit import Array, inner
-from skywatch.base.rows import Rows
+from skywatch.base.rows import Rows, dtype_of
 from skywatch.core.engine.copies import COPY, Copy
 from skywatch.core.engine.sequencing.context import BLOCK, Feed, Sky
-from skywatch.core.engine.sequencing.records import MESSAGE, NONE, Message, bit_of
+from skywatch.core.engine.sequencing.records import MESSAGE, NONE, Aircraft, Message, bit_of
 
 MESSAGE_BYTES, COPY_BYTES = MESSAGE.itemsize, COPY.itemsize
-JUDGED_BYTES = offset_of(MESSAGE, "rank")
+_GROUPED_BYTES = offset_of(dtype_of(Aircraft), "last_seq")
 _RECEPTIONS, _DEPTH, _PAGES = 256, 6, 10
 _FEEDS_AHEAD = 8
 
@@ -22,7 +22,7 @@ def warm_receptions(sky: Sky, receptions: Array, slots: Array, scratch: Array) -
     row = count = new = 0
     while count < BLOCK and row < min(len(slots), _RECEPTIONS):
         slot, bits = slots[row], 0
-        prefetch(sky.aircraft[slot], 0, LINE + 1)
+        prefetch(sky.aircraft[slot], 0, _GROUPED_BYTES)
         while row < len(slots) and slots[row] == slot:
             bits, row = bits | bit_of(int(np.int64(receptions[row].body))), row + 1
         cursors[count], sought[count], count = slot, bits, count + 1
