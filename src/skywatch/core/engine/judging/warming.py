@@ -19,7 +19,12 @@ from skywatch.core.engine.judging.timing import steady
 from skywatch.core.engine.outcome import VERDICT
 from skywatch.core.engine.sequencing.history.pages import PAGE
 from skywatch.core.engine.sequencing.records import NONE, SETTLE_S, Message
-from skywatch.core.engine.sequencing.warming import COPY_BYTES, MESSAGE_BYTES, warm_feeds
+from skywatch.core.engine.sequencing.warming import (
+    COPY_BYTES,
+    MESSAGE_BYTES,
+    warm_copies,
+    warm_feeds,
+)
 from skywatch.core.model.clocks import CLOCK
 
 _CURSORS_AT, _LATE_AT = offset_of(AIRCRAFT, "cursors"), offset_of(AIRCRAFT, "late_verdicts")
@@ -74,14 +79,14 @@ def _step(sky: Sky, slot: int, walk: Walk, tick: Tick) -> None:
     if not message.judged:
         walk.unjudged = index
         prefetch(message, 2 * LINE, MESSAGE_BYTES)
-        _warm_copies(message, sky.copies)
+        warm_copies(message, sky.copies)
     elif message.claim.time + SETTLE_S <= tick.now:
         walk.timed = index if _warm_settling(message, track, sky.copies) else walk.timed
     elif walk.judged == 1:  # it may be sampled
         prefetch(message, 2 * LINE, MESSAGE_BYTES)
         if tick.teaches and message.share > _OFTEN:
             prefetch(track, _TRUTH_AT, _TRUTH_AT + LINE)
-            _warm_copies(message, sky.copies)
+            warm_copies(message, sky.copies)
 
 
 @inner
@@ -127,8 +132,3 @@ def _warm_settling(message: Message, track: Track, copies: Rows[Copy]) -> bool:
     if tallied:
         prefetch(track, _TALLY_AT + LINE, _RIVALS_AT + LINE)
     return timed
-
-
-@inner
-def _warm_copies(message: Message, copies: Rows[Copy]) -> None:
-    prefetch(copies[message.copies], 0, message.count * COPY_BYTES)

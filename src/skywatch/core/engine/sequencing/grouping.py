@@ -32,7 +32,7 @@ from skywatch.core.engine.sequencing.records import (
     Role,
     bit_of,
 )
-from skywatch.core.engine.sequencing.warming import warm_next_feed, warm_receptions
+from skywatch.core.engine.sequencing.warming import warm_copies, warm_next_feed, warm_receptions
 from skywatch.core.intake.clock import clock_seconds, is_marker
 from skywatch.core.intake.records import BACKLOG, CLOCKED, HEARSAY, TURN
 from skywatch.core.intake.repeats import SAME_S
@@ -51,7 +51,7 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
 
     They are in order of slot, and each aircraft's in order of arrival.
     """
-    feeds, warmed, work.filing[0].address = tick.feeds, first, NONE
+    feeds, warmed, twinned, work.filing[0].address = tick.feeds, first, NONE, NONE
     for row in range(first, len(receptions)):
         if not pools.has_room(sky):
             return row
@@ -77,6 +77,8 @@ def group(sky: Sky, receptions: Array, slots: Array, first: int, tick: Tick, wor
             aircraft.last_heard = max(reception.server_time, aircraft.late_heard)
             sky.due[slots[row]] = 0.0
         index, own = plain_match(aircraft, sky, arrival, tick, work)
+        if own != NONE and index != twinned:  # other receivers' second copies come with it
+            warm_copies(sky.messages[twinned := index], sky.copies)
         if own != NONE or reception.flags >= TURN:
             _note_level(sky, aircraft.newest if index == NONE else index, reception, feeds)
         if index == NONE:

@@ -58,6 +58,11 @@ def warm_next_feed(receptions: Array, row: int, feeds: Rows[Feed]) -> None:
 
 
 @inner
+def warm_copies(message: Message, copies: Rows[Copy]) -> None:
+    prefetch(copies[message.copies], 0, message.count * COPY_BYTES)
+
+
+@inner
 def warm_feeds(copies: Rows[Copy], feeds: Rows[Feed]) -> None:
     """A loop that branches on each feed would wait for them one at a time."""
     for copy in copies:
