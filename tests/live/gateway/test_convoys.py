@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import random
+import weakref
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -16,6 +18,7 @@ from skywatch.formats.tick import encode_tick
 from skywatch.history.archive import ration
 from skywatch.live.delivery import publisher, shards
 from skywatch.live.delivery.publisher import Publisher
+from skywatch.live.gateway import backlog, verdicts
 from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.feed import Feed
 from skywatch.live.gateway.resuming import settle_place
@@ -70,18 +73,28 @@ async def feed_after_the_ticks(world):
         task.cancel()
 
 
-async def catch_up(gateway, operator, write_s, joins_s=0.0):
+async def catch_up(gateway, operator, write_s, joins_s=0.0, after=0, behind_s=0.0):
     """Returns how long that took a client whose every write of verdicts takes `write_s()`."""
-    began, place, sent = now(), Place(LAYOUT, Position(0, [0] * SHARDS)), 0
+    began, place, sent = now(), Place(LAYOUT, Position(0, [after] * SHARDS)), 0
     await asyncio.sleep(joins_s)
     with contextlib.closing(VerdictStream(gateway.feed, operator, place)) as stream:
         await settle_place(gateway, place)
         while min(place.numbers) < TICKS:
-            sent += (count := b"".join(stream.poll(0.0)).count(b'"frame"'))
+            sent += (count := b"".join(stream.poll(behind_s)).count(b'"frame"'))
             await asyncio.sleep(write_s() if count else 0)
             await stream.pause()
-    assert sent == TICKS * SHARDS * EACH
+    assert sent == (TICKS - after) * SHARDS * EACH
     return now() - began
+
+
+@pytest.fixture
+def busy(monkeypatch):
+    """A turn takes the gateway 0.1 s."""
+
+    def slowly(turns):
+        asyncio.get_running_loop().call_later(0.1, turns._give_one)
+
+    monkeypatch.setattr(Turns, "_schedule", slowly)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -125,6 +138,76 @@ def test_a_stream_that_cannot_keep_pace_is_left_behind():
             await slow
 
     simulate(scenario, seed=0)
+
+
+@pytest.mark.parametrize("write_s", [0.3, 0.45, 0.9])
+def test_a_stream_that_gains_slowly_holds_up_no_quick_one(write_s):
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            slow = asyncio.create_task(catch_up(gateway, "east", lambda: write_s))
+            quick_s = await catch_up(gateway, "west", lambda: 0)
+            assert quick_s < TICKS * LAYOUT.tick_s / 8 + 3
+            assert await slow < TICKS * LAYOUT.tick_s, "it must gain on the present"
+
+    simulate(scenario, seed=0)
+
+
+def test_a_short_backlog_does_not_wait_for_a_long_one():
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            long = asyncio.create_task(catch_up(gateway, "east", lambda: 0.2, after=TICKS - 250))
+            assert await catch_up(gateway, "west", lambda: 0, 0.1, after=TICKS - 20) < 0.5
+            assert await long > 4
+
+    simulate(scenario, seed=0)
+
+
+def test_an_operator_with_many_streams_behind_takes_no_more_turns_than_another(busy, monkeypatch):
+    monkeypatch.setattr(backlog, "ANSWER_BYTES", 40_000)
+
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            alone_s = await catch_up(gateway, "west", lambda: 0)
+            many = asyncio.gather(*(catch_up(gateway, "east", lambda: 0) for _ in range(20)))
+            assert await catch_up(gateway, "west", lambda: 0) < 3 * alone_s
+            await many
+
+    simulate(scenario, seed=0)
+
+
+def test_live_streams_have_most_of_a_busy_gateways_turns():
+    async def scenario(_world):
+        turns, given = Turns(), []
+        for _ in range(100):
+            turns.ask("west", lambda: given.append(1))
+        for _ in range(80):
+            turns.is_live_busy = True
+            await asyncio.sleep(0)
+        return len(given)
+
+    assert simulate(scenario, seed=0) == 10
+
+
+@pytest.mark.parametrize("behind_s", [0.0, 3.0], ids=["clear lines", "full lines"])
+def test_slow_clients_all_over_a_log_hold_little_and_miss_nothing(monkeypatch, behind_s):
+    monkeypatch.setattr(backlog, "HELD_BYTES", 400_000)
+    monkeypatch.setattr(verdicts, "_POLL_BYTES", 1)
+    made, sizes, make = weakref.WeakSet(), [], backlog.Sheet
+
+    def noting(*asked):
+        sizes.append(sum(each.size for each in made))
+        made.add(sheet := make(*asked))
+        return sheet
+
+    monkeypatch.setattr(backlog, "Sheet", noting)
+
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            slow = partial(catch_up, gateway, "west", lambda: 3, behind_s=behind_s)
+            await asyncio.gather(*(slow(after=after) for after in range(0, TICKS, 33)))
+
+    simulate(scenario, seed=0)
+    assert 400_000 < max(sizes) < 1.5 * SHARDS * 400_000
 
 
 @pytest.mark.parametrize("is_far", [True, False])

@@ -51,7 +51,7 @@ def gateway_among(monkeypatch, own, lags_s, slow=False):
 @pytest.mark.parametrize(
     ("own", "others", "send_offs"),
     [
-        pytest.param(now, {"b": lambda: 0.2, "c": now}, 5, id="falling behind"),
+        pytest.param(now, {"b": lambda: 0.2, "c": now}, 2, id="falling behind"),
         pytest.param(lambda: 2, {"b": lambda: 0.2}, 0, id="a little behind"),
         pytest.param(lambda: 60 - now(), {"b": lambda: 0.2}, 0, id="catching up"),
         pytest.param(lambda: now() % 6, {"b": lambda: 0.2}, 0, id="reading in bursts"),
@@ -121,12 +121,26 @@ def test_a_slow_machine_ends_its_streams_as_soon_as_it_is_late(monkeypatch, lag_
     simulate(scenario, seed=0)
 
 
-@pytest.mark.parametrize(("other", "send_offs"), [(now, 0), (lambda: 0.2, 4), (None, 4)])
+@pytest.mark.parametrize(("other", "send_offs"), [(now, 0), (lambda: 0.2, 2), (None, 2)])
 def test_a_slow_machine_keeps_its_streams_if_the_others_are_as_late(monkeypatch, other, send_offs):
     async def scenario(_world):
         *_, watcher = gateway_among(monkeypatch, now, {"b": other, "c": now}, slow=True)
         await asyncio.sleep(20.2)
         assert watcher.send_offs == send_offs
+
+    simulate(scenario, seed=0)
+
+
+def test_clients_that_keep_coming_back_are_kept_until_the_gateway_has_been_on_time(monkeypatch):
+    def lag_s():
+        return 0.2 if 300 < now() < 310 else 1 + now() % 2
+
+    async def scenario(_world):
+        *_, watcher = gateway_among(monkeypatch, lag_s, {}, slow=True)
+        await asyncio.sleep(310)
+        assert watcher.send_offs == 5
+        await asyncio.sleep(1.2)
+        assert watcher.send_offs == 6
 
     simulate(scenario, seed=0)
 

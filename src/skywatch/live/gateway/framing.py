@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from skywatch.base.cache import prefetch
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.live.gateway.spelling import put, put_integer
 
@@ -107,6 +108,9 @@ def write_events(
             skip = sent[ITEMS_SENT, shard] if kind == sent[KINDS_SENT, shard] else 0
             for pick in range(first + skip, stop):
                 index = items.picks[pick]
+                if pick + 1 < stop:  # an operator's items are scattered among the others'
+                    ahead = items.picks[pick + 1]
+                    prefetch(items.text, items.starts[ahead], items.starts[ahead + 1])
                 item = items.text[items.starts[index] : items.starts[index + 1]]
                 is_full = at - data + len(item) >= data_bytes and (may_split or pick == first)
                 if open_kind >= 0 and (open_kind != kind or is_full):

@@ -21,7 +21,7 @@ MAX_BLOCKED_S = 60.0
 _FRAMING_BYTES: Final = 40  # a chunk's and a TLS record's, at most
 _TCP_THIN_LINEAR_TIMEOUTS: Final = 16
 PADDED_BYTES_S: Final = 5500
-"""A second stock nginx passes on only full buffers of 4 KiB. This fills one in three heartbeats."""
+"""A second stock nginx passes on only full buffers of 4 KiB. This fills one in two heartbeats."""
 
 _BYTES = Counter("skywatch_stream_bytes", "Bytes sent on streams")
 

@@ -3,8 +3,8 @@
 import asyncio
 from typing import Final
 
-HEARTBEAT_S: Final = 0.25
-"""A sign of life is promised each second. The slack covers TCP's 0.2 s to resend a packet."""
+HEARTBEAT_S: Final = 0.375
+"""A sign of life is promised each second. The slack covers two of TCP's resends, at 0.2 s each."""
 
 
 class Pulse:

@@ -6,6 +6,7 @@ others how far they have got. If one is ahead, its streams say `stalled`.
 
 One that stays far behind ends its streams. Their clients might otherwise stay, and it would owe
 them all a backlog at once when it recovered. A client that reconnects to it loses nothing.
+It probably knows no other, and each handshake makes the gateway later, so it is kept for longer.
 
 A gateway on a machine that the keepers call slow need not wait, or get an answer: they have
 compared already. Nor need one that has lost storage. But they too keep their streams if the others
@@ -31,6 +32,8 @@ BEHIND_S: Final = 3.0
 LOOK_S: Final = 0.5
 PATIENCE_LOOKS: Final = 10
 """Counted in looks, not seconds, so that a gateway that was frozen gets time to catch up."""
+RESTS_S: Final = (5.0, 30.0, 120.0)
+"""After each send-off in a row, until the gateway has been on time for all of its looks."""
 ASKED: Final = 2
 """In a second, and in other failure domains, since neighbours are cut off together. If all asked
 all, a late cluster would be kept busy answering."""
@@ -48,19 +51,21 @@ class Rivals:
 
     async def watch(self) -> None:
         node, feed, lags_s = self._node, self._feed, deque[float](maxlen=PATIENCE_LOOKS)
+        in_a_row, rest_s = 0, 0.0
         while True:
             await asyncio.sleep(LOOK_S)
             lags_s.append(feed.lag_s())
             node.facts["lag_s"] = round(lags_s[-1], 1)
             node.facts[THROUGH] = f"{feed.judged_through():.1f}"  # unlike a lag, never too good
-            if len(lags_s) < PATIENCE_LOOKS:
+            in_a_row, rest_s = (in_a_row, rest_s - LOOK_S) if max(lags_s) > LATE_S else (0, 0.0)
+            if len(lags_s) < PATIENCE_LOOKS or rest_s > 0:
                 continue
             slow = node.store.bus.slow and lags_s[-1] > LATE_S and not self.are_no_better()
             losing = min(lags_s) >= BEHIND_S and lags_s[-1] >= lags_s[0]
             if slow or (losing and feed.outdone_by_s() > BEHIND_S):
                 node.log.warning("ending streams", lag_s=node.facts["lag_s"], slow_machine=slow)
                 self.send_offs += 1
-                lags_s.clear()
+                rest_s, in_a_row = RESTS_S[min(in_a_row, len(RESTS_S) - 1)], in_a_row + 1
 
     async def compare(self) -> None:
         """Connections are kept, or a late gateway would spend its time on handshakes."""

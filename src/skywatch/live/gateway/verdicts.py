@@ -29,6 +29,7 @@ class VerdictStream:
         self._watermarks = feed.watermarks(place)  # of what has been sent; never changed in place
         self._opened = feed.now()
         self._status_due, self._delayed = -math.inf, False
+        self._warning = b""  # the last status, if that said `delayed`
         self._behind_s = 0.0
         self._round = 0  # the next to send
         self._has_more = False  # to send, with no need of news or a turn
@@ -124,8 +125,7 @@ class VerdictStream:
         """Returns whether all of it fitted."""
         if (room := self._limit - self._written) <= 0:
             return False
-        status = self._status(is_last=False) if self._delayed else b""
-        text, is_all = sheet.events(self._operator, self.place, room, status, self._written)
+        text, is_all = sheet.events(self._operator, self.place, room, self._warning, self._written)
         if text:
             self._events.append(text)
             self._written += len(text)
@@ -191,14 +191,12 @@ class VerdictStream:
         self.place.move_to(Position(self.place.generation + 1, [0] * shards))
         self._watermarks, self._round, self._has_more = [least(self._watermarks)] * shards, 0, True
 
-    def _status(self, *, in_doubt: bool = False, is_last: bool = True) -> bytes:
+    def _status(self, *, in_doubt: bool = False) -> bytes:
         """Counts from what this client has been sent, which may be less than the gateway has."""
         feed, now = self._feed, self._feed.now()
         sent = feed.heard(self._operator, self._watermarks, self._behind_s)
         lag_s = now + self._behind_s - (sent.through or self._opened)
-        self._delayed = sent.delayed or in_doubt
-        if is_last:
-            self._status_due = now + _STATUS_S
+        self._delayed, self._status_due = sent.delayed or in_doubt, now + _STATUS_S
         status = {
             "delayed": self._delayed,
             "partial": sent.partial,
@@ -206,4 +204,6 @@ class VerdictStream:
             "stalled": in_doubt or feed.is_better_elsewhere(),
             "time": round(now, 3),
         }
-        return msgspec.json.encode(status)
+        data = msgspec.json.encode(status)
+        self._warning = data if self._delayed and not in_doubt else b""
+        return data
