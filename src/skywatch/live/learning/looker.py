@@ -178,7 +178,7 @@ class _Logged:
         self._node, self._look, self._start = node, look, start
         self._aircraft, self._extents = aircraft, extents
         self._history = History(node.config, node.store, node.registry)  # caches end with the look
-        self._history.archive.open_segments = 2
+        self._history.archive.open_segments = 1
         self.entries: dict[int, tuple[int, int]] = {}  # by ingest node: the first and the last
 
     async def locate(self, owing: dict[Shard, Owed]) -> None:
