@@ -85,17 +85,17 @@ async def measure(scenario: Scenario, nodes: int, route: Route) -> None:
                 time_stage(owner, name)
         gc.freeze()  # as a node does
         print(f"measuring process {os.getpid()}", flush=True)
-        before, began = entries(), time.process_time()
+        before, began, own = entries(), time.process_time(), time.thread_time()
         await asyncio.sleep(RUN_S)
-        cores = (time.process_time() - began) / RUN_S
+        cores, main = (time.process_time() - began) / RUN_S, (time.thread_time() - own) / RUN_S
         new = [each for old, log in zip(before, entries(), strict=True) for each in log[len(old) :]]
         sender.terminate()
     copies = join([decode_batch(each).receptions for each in new])
     count = len(np.unique(copies[["receiver", "clock", "head", "body"]]))
     print(
-        f"{cores:.3f} cores, {count / RUN_S:,.0f} receptions/s, each recorded"
-        f" {len(copies) / count:.2f} times in {sum(map(len, new)) / count:.1f} bytes"
-        f" (load {os.getloadavg()[0]:.0f})"
+        f"{cores:.3f} cores ({main:.3f} in its main thread), {count / RUN_S:,.0f} receptions/s,"
+        f" each recorded {len(copies) / count:.2f} times"
+        f" in {sum(map(len, new)) / count:.1f} bytes (load {os.getloadavg()[0]:.0f})"
     )
     print("ms a second:", *(f"{name} {ns / 1e6 / RUN_S:.0f}" for name, ns in SPENT_NS.items()))
 

@@ -11,7 +11,7 @@ from numba import types
 from skywatch.base.jit import Array, kernel
 from skywatch.base.sharing import both
 
-_MANY = 2000  # sockets, which take over 10 ms
+_MANY = 5000  # sockets, which take 30 ms. Sharing them costs about 8% more in all.
 _recv = types.ExternalFunction("recv", types.intp(types.intc, types.intp, types.intp, types.intc))
 
 

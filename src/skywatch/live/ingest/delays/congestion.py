@@ -63,7 +63,8 @@ class Congestion:
         """Receivers with no counter. Asking costs a system call, so those just read are spared."""
         is_doubted = (self._flags & CLOCKED == 0) & (self._heard < now) & np.isfinite(self._heard)
         places = np.flatnonzero(np.append(is_doubted, False).take(sweep.receivers, mode="clip"))
-        asked = {*self._holes, *(sweep.plain[place] for place in places.tolist())}
+        unread = np.setdiff1d(places, np.flatnonzero(sweep.reads.sizes > 0), assume_unique=True)
+        asked = {*self._holes, *(sweep.plain[place] for place in unread.tolist())}
         self._holes = {c: self._holes.get(c, now) for c in asked if not c.closed and c.has_hole}
         lasting = (each for each, since in self._holes.items() if since <= now - _HOLE_S)
         held_up = (int(each.sender) for each in lasting if each.unheard_s < DEAD_S)
