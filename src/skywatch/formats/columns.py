@@ -2,7 +2,7 @@
 
 Each column is reduced to the bits that vary in it, and cut into byte planes: every value's lowest
 byte, then every value's second, and so on. Each plane is one Zstandard block, so that it gets its
-own Huffman code. Random planes in a row share a block, since trying a code for each takes long.
+own Huffman code, and a random one costs no more than its size.
 """
 
 import threading
@@ -12,7 +12,7 @@ import numpy as np
 import zstandard
 
 from skywatch.base.errors import FormatError
-from skywatch.base.jit import Array, inner, jit
+from skywatch.base.jit import Array, jit
 
 _LAYOUT = np.dtype([("least", "i8"), ("length", "u4"), ("shift", "u1"), ("planes", "u1")])
 _SHORTEST_BLOCK = 256  # a shorter plane shares a block, since a code of its own would not pay
@@ -61,9 +61,9 @@ def decompress(data: bytes | memoryview, count: int) -> Columns:
 
 @jit
 def _to_planes(values: Array, lengths: Array, layouts: Array) -> tuple[Array, Array]:
-    """Fills in the layouts. Returns the planes end to end, and where each block may end."""
+    """Fills in the layouts. Returns the planes end to end, and where each ends."""
     planes, ends = np.empty(8 * lengths.sum(), np.uint8), np.empty(8 * len(lengths), np.int64)
-    at, count, was_noise, seen = 0, 0, False, np.empty(256, np.uint8)
+    at = count = 0
     for index, layout in enumerate(layouts):
         column = values[index, : lengths[index]]
         least = column.min() if len(column) else 0
@@ -78,20 +78,10 @@ def _to_planes(values: Array, lengths: Array, layouts: Array) -> tuple[Array, Ar
             for row in range(len(column)):
                 plane[row] = (column[row] - least) >> shift
             at, shift = at + len(column), shift + 8
-            is_noise = _is_noise(plane, seen)
-            count -= is_noise & was_noise
-            ends[count], count, was_noise = at, count + 1, is_noise
+            ends[count] = at
+            count += 1
             layout.planes += 1
     return planes[:at], ends[:count]
-
-
-@inner
-def _is_noise(plane: Array, seen: Array) -> bool:
-    """Whether its first bytes seem random. Of 128 such, about 32 pairs are equal."""
-    seen[:] = equal = 0
-    for byte in plane[:128]:
-        equal, seen[byte] = equal + seen[byte], seen[byte] + 1
-    return len(plane) >= 128 and equal < 48
 
 
 @jit
