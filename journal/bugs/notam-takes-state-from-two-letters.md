@@ -4,7 +4,8 @@
 
 **Cause.** The first two letters of a code were taken for its state, and any four letters for a code.
 
-**Cure.** A FIR's state is that of the aerodromes in it whose codes begin as its own does, or else of those within 5°. With none, the letters are no code.
+**Cure.** A FIR's state is that of most aerodromes whose codes share its first three letters, or else two. A name is taken for a code only within 5° of such an aerodrome.
+We first asked that of every id, but then one whose shape lay elsewhere lost its code, though the administrator had given it.
 A table of exceptions would need keeping up, and a property in the file would be missing from every public one.
 
 **On real data.** Of the 416 four-letter ids in VATSpy's public file of boundaries, 414 got a state. Russia's ten pairs of letters, China's ten and India's four each came out as one state, and UM and UT as two.

@@ -82,6 +82,11 @@ def test_a_notam_has_the_firs_of_one_state(load, codes, spelling):
     assert f"\nA) {codes} B)" in notam_of(chart, PLACES[codes[:4]])
 
 
+def test_a_code_that_is_given_as_an_id_is_believed_wherever_it_lies(load):
+    chart = load(*(feature(NORTH, id=code) for code in ("VABF", "VIDF", "VNSM")))
+    assert "\nA) VABF VIDF B)" in notam_of(chart, (51, 5))
+
+
 @pytest.mark.parametrize(
     ("name", "place"), [("Oslo", (60, 11)), ("RIGA FIR", (57, 24)), ("Kyiv UIR", (50, 30))]
 )

@@ -92,14 +92,19 @@ class Chart:
         return {name: rows for name, rows in inside.items() if len(rows)}
 
     def codes_of_one_state(self, operator: str, firs: list[str]) -> list[str]:
-        """Of the FIRs with these ids: the first's, and those of its state. OSLO is no code."""
+        """Of the FIRs with these ids: the first's, and those of its state.
+
+        Letters that may be a name, such as OSLO, are a code only near aerodromes with one like it.
+        """
         states: dict[str, str | None] = {}
         for name in firs:
             if code := _FIR_CODE.match(name.upper()):
-                own = (it for it in self._parts if (it.kind, it.id) == ("fir", name))
-                shapes = [it.shape for it in own if it.operator in (None, operator)]
-                whole = shapely.union_all(shapely.from_wkb(np.array(shapes, object)))
-                states[code[0]] = states.get(code[0]) or state_of(code[0], whole)
+                named = (it for it in self._parts if (it.kind, it.id) == ("fir", name))
+                own = [it for it in named if it.operator in (None, operator)]
+                whole = shapely.union_all([shapely.from_wkb(it.shape) for it in own])
+                is_id = name != own[0].name and name.startswith(code[0])
+                state = (state_of(code[0]) or code[0]) if is_id else state_of(code[0], whole)
+                states[code[0]] = states.get(code[0]) or state
             if not any(states.values()):
                 return []
         return [code for code, state in states.items() if state == next(iter(states.values()))]

@@ -19,7 +19,7 @@ MOST_AERODROMES: Final = 20
 _TOWNS: Final = Path(__file__).parents[1] / "console/vendor/geonames/towns.json"
 _POINTS: Final = "north north-east east south-east south south-west west north-west".split()  # noqa: SIM905
 _TOLD: Final = "icao", "iata", "name", "lat", "lon"
-_ONE_LETTER_STATES: Final = {"C": "CA", "K": "US", "Y": "AU"}
+_ONE_LETTER_STATES: Final = "CKY"
 _OFFSHORE_DEGREES: Final = 5.0  # an oceanic FIR may hold no aerodrome
 _IN_TOWN_KM: Final = 10.0
 _FARTHEST_TOWN_KM: Final = 500.0
@@ -41,19 +41,16 @@ def aerodromes_within(lat: float, lon: float, radius_km: float) -> list[dict[str
     return [{name: it[name] for name in _TOLD} for it in nearest if it["iata"]][:MOST_AERODROMES]
 
 
-def state_of(code: str, shape: shapely.Geometry) -> str | None:
-    """Of the FIR with that code and shape. None if no aerodrome there has a code like it.
+def state_of(code: str, within: shapely.Geometry | None = None) -> str | None:
+    """Of the aerodromes whose codes are most like a FIR's. `within` asks that one be near there.
 
-    Letters alone do not tell: UM is Belarus and Kaliningrad, and India has four pairs.
+    Two letters do not tell: UM is Belarus and Kaliningrad, and India has four pairs.
     """
-    like = code[: 1 if code[0] in _ONE_LETTER_STATES else 2]
-    alike = [each for each in _aerodromes().rows if each["icao"].startswith(like)]
-    places = shapely.points(np.reshape([(each["lon"], each["lat"]) for each in alike], (-1, 2)))
-    shapely.prepare(shape)
-    for degrees in 0, _OFFSHORE_DEGREES:
-        near = np.flatnonzero(shapely.dwithin(shape, places, degrees))
-        if states := [alike[row]["country"] for row in near]:
-            return _ONE_LETTER_STATES.get(like, str(statistics.mode(states)))
+    for letters in (1,) if code[0] in _ONE_LETTER_STATES else (3, 2):
+        alike = [each for each in _aerodromes().rows if each["icao"].startswith(code[:letters])]
+        places = shapely.points(np.reshape([(it["lon"], it["lat"]) for it in alike], (-1, 2)))
+        if alike and (not within or shapely.dwithin(within, places, _OFFSHORE_DEGREES).any()):
+            return str(statistics.mode(each["country"] for each in alike))
     return None
 
 
