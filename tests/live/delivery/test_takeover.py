@@ -16,6 +16,7 @@ from skywatch.live.delivery.excerpts import Query
 from skywatch.live.delivery.saved import SavedAlerts
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.watcher_link import NAMING_S
+from skywatch.live.gateway.node import open_gateway
 from skywatch.storage.log.duty import BEAT_S
 from skywatch.testbed.storage.waiting import background
 from tests.live.delivery.hosts import InProcess
@@ -88,6 +89,45 @@ def test_a_standby_reads_no_step_again_and_saves_within_five_round_trips(monkeyp
     assert simulate(scenario, seed, spread=True) >= 4 / TICK_S - 2
     assert not loads
     assert NOTICED_S < max(waits_s.values()) < NOTICED_S + BEAT_S + TICK_S + 5 * TRIP_S + NAMING_S
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_no_gateway_waits_for_the_election_of_a_lane_that_has_the_last_step(seed):
+    """Its leader is cut off once it has acknowledged that, and before any replica shows it."""
+    layout, waits_s = make_layout(1), []
+
+    async def dispatch(store):
+        node = await make_node(store, layout, clock)
+        await dispatcher.serve(node, InProcess(), post=lambda _: asyncio.Event().wait())
+
+    async def serve(store):
+        async with asyncio.TaskGroup() as group:
+            alerts = (await open_gateway(await make_node(store, layout, clock), group)).alerts
+            while True:
+                await asyncio.sleep(0.05)
+                waits_s.append(clock() - alerts.time)
+
+    async def scenario(world):
+        registry = StoredRegistry(await world.store("a").ledger(REGISTRY))
+        await registry.edit(lambda _: founding(layout))
+        for machine, role in (("a", dispatch), ("c", serve), ("c", lambda s: score(s, count(1)))):
+            world.spawn(machine, role)
+        await asyncio.sleep(5)
+        for stream in world.streams.values():
+            stream.leader = "c"
+        used = max((world.streams[ALERTS, lane] for lane in "ab"), key=lambda s: len(s.records))
+        used.leader, append = "b", used.append
+
+        def append_last(*record):
+            asyncio.get_running_loop().call_soon(world.isolate, "b")
+            return append(*record)
+
+        used.append, waits_s[:] = append_last, []
+        await asyncio.sleep(3)
+        assert world.cuts
+
+    simulate(scenario, seed, spread=True)
+    assert max(waits_s) < 1
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -62,6 +62,7 @@ class Heartbeats:
 
         async with asyncio.TaskGroup() as group, bus.subscribe(SUBJECT) as inbox:
             group.create_task(follow_jobs())
+            group.create_task(self._alerts.listen(bus))
             async for message in inbox:
                 self._heard.append(unpack(FORMAT, message.data, Heartbeat))
                 self._known_at = -1

@@ -8,22 +8,31 @@ from collections.abc import Awaitable, Callable
 from itertools import islice
 from typing import Generic, NamedTuple, Self, TypeVar
 
+from skywatch.base.packing import pack, unpack
 from skywatch.formats.alerts import Delivery, Notice
 from skywatch.formats.coverage import GapNotice
 from skywatch.formats.steps import Watched, decode_step
 from skywatch.formats.warnings import WarningNotice
 from skywatch.live.delivery.dispatch import REMEMBER_CLOSED_S, Dispatcher, Incident
 from skywatch.live.delivery.steps import DispatcherStep, advance, recover
-from skywatch.storage.log import Log
+from skywatch.storage.log import Bus, Log
 from skywatch.storage.log.search import bisect_log
 
 RECENT_ALERTS, RECENT_NOTICES = 5000, 500
 """Kept in memory for each operator."""
 BATCH_ALERTS = 500
 _SCAN_STEPS = 4096  # reading this many in a row takes about as long as two bisections
+_FORMAT, _SUBJECT = "saved-step/1", "alerts.saved"
+_EARLY_STEPS, _TOLD_BYTES = 32, 1 << 20  # a larger one would hold up heartbeats
 
 Fetch = Callable[[str, int], Awaitable[list[Delivery]]]
 _N = TypeVar("_N", Notice, GapNotice, WarningNotice)
+
+
+async def tell_saved(bus: Bus, number: int, data: bytes) -> None:
+    """Only once that entry of the alert log is committed."""
+    if len(data) <= _TOLD_BYTES:
+        await bus.publish(_SUBJECT, pack(_FORMAT, (number, data)))
 
 
 class Counts(NamedTuple):
@@ -57,6 +66,7 @@ class SavedAlerts:
         self.warnings = SavedNotices(
             self, state.warnings.seqs, lambda s: (s.warnings, s.warning_seqs)
         )
+        self._early: dict[int, bytes] = {}  # steps that wait for one before them
         self._counts = {0: Counts({}, {}, {})}
         self.grown = asyncio.Event()
 
@@ -75,17 +85,34 @@ class SavedAlerts:
 
     async def follow(self) -> None:
         async for entry in self.log.follow(self.number + 1):
-            step = decode_step(entry.data)
-            advance(self.state, step)
-            self.events.take(step)
-            self.gaps.take(step)
-            self.warnings.take(step)
-            for delivery in step.deliveries:
-                for operator in delivery.seqs:
-                    self._recent[operator].append(delivery)
-            self.number, self.step = entry.number, step
-            grown, self.grown = self.grown, asyncio.Event()
-            grown.set()
+            self._offer(entry.number, entry.data)
+
+    async def listen(self, bus: Bus) -> None:
+        """Run this beside `follow`, to have each step from its dispatcher too.
+
+        If a lane's leader dies, no replica shows its last entry until another has been elected.
+        """
+        async with bus.subscribe(_SUBJECT) as inbox:
+            async for message in inbox:
+                self._offer(*unpack(_FORMAT, message.data, tuple[int, bytes]))
+
+    def _offer(self, number: int, data: bytes) -> None:
+        if self.number < number <= self.number + _EARLY_STEPS:
+            self._early[number] = data
+        while self.number + 1 in self._early:
+            self._take(decode_step(self._early.pop(self.number + 1)))
+
+    def _take(self, step: DispatcherStep) -> None:
+        advance(self.state, step)
+        self.events.take(step)
+        self.gaps.take(step)
+        self.warnings.take(step)
+        for delivery in step.deliveries:
+            for operator in delivery.seqs:
+                self._recent[operator].append(delivery)
+        self.number, self.step = self.number + 1, step
+        grown, self.grown = self.grown, asyncio.Event()
+        grown.set()
 
     async def catch_up(self) -> None:
         """Return once everything that was saved before the call is known here."""

@@ -26,7 +26,7 @@ from skywatch.live.delivery.heartbeat import Job
 from skywatch.live.delivery.reading import POSITION_STEP_S, Reading
 from skywatch.live.delivery.region_cells import RegionCells
 from skywatch.live.delivery.regions import Regions
-from skywatch.live.delivery.saved import SavedAlerts
+from skywatch.live.delivery.saved import SavedAlerts, tell_saved
 from skywatch.live.delivery.side_jobs import SideJobs
 from skywatch.live.delivery.watcher import Report
 from skywatch.live.delivery.watcher_link import Hosts, WatcherLink, opens_incidents
@@ -164,7 +164,9 @@ class Tenure:
         self._news.clear()
         self._room.set()
         with writer.working():
-            await writer.append(steps.encode(step, self._alerting.state, writer.last + 1))
+            data = steps.encode(step, self._alerting.state, writer.last + 1)
+            await writer.append(data)
+        await tell_saved(self._node.store.bus, writer.last, data)
         for delivery in step.deliveries:
             _ALERTS.labels(delivery.alert.state).inc(not delivery.repeat)
         for notice in step.notices:
