@@ -1,6 +1,7 @@
 """A second look reads a few receivers' copies, and need not hold the others'."""
 
 import asyncio
+import shutil
 from collections import Counter, defaultdict
 from types import SimpleNamespace
 
@@ -13,6 +14,17 @@ from skywatch.core.second_look.planning import Look
 from skywatch.history.archive import export
 from skywatch.history.archive.opening import Archive
 from skywatch.live.learning import looker
+from tests.history.archive.test_giving_up import give_up_second
+
+
+def as_a_look_reads(rig, entries, monkeypatch):
+    monkeypatch.setattr(looker, "History", lambda *_: rig.history())
+    node = SimpleNamespace(
+        config=None, store=rig.store, registry=None, way=RightOfWay(), newest_layout=rig.layout
+    )
+    logged = looker._Logged(node, Look(0, 2**40, set()), None, set(), defaultdict(Extents))
+    logged.entries = entries
+    return logged
 
 
 def test_the_archive_gives_all_of_those_receivers_copies_and_no_others(run):
@@ -51,15 +63,37 @@ def test_a_look_opens_each_segment_once_though_the_logs_are_needed_from_differen
         async def take(batch):
             ids.extend(batch.receptions["id"].tolist())
 
-        monkeypatch.setattr(looker, "History", lambda *_: rig.history())
         monkeypatch.setattr(
             Archive, "_load", lambda *given: opened.update([given[1].number]) or load(*given)
         )
-        node = SimpleNamespace(config=None, store=rig.store, registry=None, way=RightOfWay())
-        logged = looker._Logged(node, Look(0, 2**40, set()), None, set(), defaultdict(Extents))
-        logged.entries = entries
+        logged = as_a_look_reads(rig, entries, monkeypatch)
         await logged.read(frozenset(whole["receiver"].tolist()), take)
         assert sorted(ids) == sorted(whole["id"].tolist())
         assert len(opened) > 8 and set(opened.values()) == {1}
+
+    run(story)
+
+
+def test_a_look_reads_on_past_a_segment_that_was_given_up(run, monkeypatch):
+    async def story(rig):
+        await asyncio.sleep(300)
+        for machine, archiver in rig.archivers.items():
+            archiver.kill()
+            shutil.rmtree(rig.folder(machine) / "segments" / rig.segments()[1].name)
+            archiver.revive()
+        await asyncio.sleep(30)
+        await give_up_second(rig)
+        await asyncio.sleep(30)
+        ends = (each.ends.get("receptions-0", 0) for each in rig.segments()[:4])
+        first, second, _, fourth = ends
+        logged, batches = as_a_look_reads(rig, {0: (1, fourth)}, monkeypatch), []
+
+        async def take(batch):
+            batches.append(batch)
+
+        await logged.read(frozenset(range(1000)), take)
+        assert first < second and len(batches) == fourth - (second - first)
+        aircraft = frozenset((joined(batches).receptions["head"] & 0xFFFFFF).tolist())
+        assert len(await logged.verdicts(aircraft))
 
     run(story)

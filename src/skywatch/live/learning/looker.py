@@ -36,6 +36,7 @@ from skywatch.history.archive.tables.verdicts import ticks_table
 from skywatch.history.archive.trimming import shards_of
 from skywatch.history.models.parts import Models
 from skywatch.live.scoring.desk import OVERDUE_S, Owed, hand_in
+from skywatch.storage.log import Trimmed
 
 WORTH_SHARING: Final = 500
 """Aircraft. To judge so many takes about as long as to read a very large network's record."""
@@ -206,15 +207,16 @@ class _Logged:
         async def read_log(ingest: int, last: int) -> None:
             log, extents = await self._history.log(reception_log(ingest)), self._extents[ingest]
             for number, end in extents.runs(firsts[ingest], last, self._look):
-                async with aclosing(log.batches(number, end, aircraft, receivers)) as batches:
-                    async for batch in batches:
-                        async with turn:
-                            await self._node.way.give()
-                            await asyncio.sleep(0)  # the learner's duty must go on beating
+                with suppress(Trimmed):  # the segment was given up, and the look must still end
+                    async with aclosing(log.batches(number, end, aircraft, receivers)) as batches:
+                        async for batch in batches:
                             if aircraft:
                                 extents.note(number, *extent(batch, self._start))
-                            await take(batch)
-                        number += 1
+                            async with turn:
+                                await self._node.way.give()
+                                await asyncio.sleep(0)  # the learner's duty must go on beating
+                                await take(batch)
+                            number += 1
             firsts[ingest] = last + 1
 
         async with aclosing(self._segments()) as segments:
@@ -249,9 +251,14 @@ class _Logged:
             for index in np.unique(shard_of(np.array([*aircraft]), count)).tolist():
                 shard = Shard(generation, index, count)
                 log = await self._history.log(shard.log)
-                first = await self._first_tick(shard, self._look.since)
-                async for table in log.verdicts(first, await log.last_hint(), aircraft):
-                    tables.append(bearing_on(table, self._look.until))
+                first, last = await self._first_tick(shard, self._look.since), await log.last_hint()
+                while first <= last:
+                    try:
+                        async for table in log.verdicts(first, last, aircraft):
+                            tables.append(bearing_on(table, self._look.until))
+                        break
+                    except Trimmed as lost:
+                        first = lost.first
         return pa.concat_tables(tables, promote_options="default")
 
     async def _consumed_before(self) -> dict[int, Consumed]:
@@ -259,7 +266,8 @@ class _Logged:
         for generation, count in reversed([*enumerate(self._node.newest_layout.shard_counts)]):
             shard = Shard(generation, 0, count)
             if before := await self._first_tick(shard, self._look.since) - 1:
-                return (await (await self._history.log(shard.log)).progress_at(before)).consumed
+                log = await self._history.log(shard.log)
+                return (await log.summary_from(before)).progress.consumed
         return {}
 
     async def _first_tick(self, shard: Shard, now: float) -> int:
