@@ -297,3 +297,17 @@ def test_only_a_slow_log_gets_less_of_a_backlog(monkeypatch, ticks, taken):
     for tick in range(ticks):
         parcels.add(empty_batch(), 100.2 + tick / 5, False)
     assert sum(each.count for each in parcels.plan_entry().chosen.values()) == taken
+
+
+def test_old_receptions_that_keep_coming_wait_for_sifting_for_under_a_second():
+    parcels, waits = recording.Parcels(0.0), []
+    parcels.may_get_receipts, parcels.pace = True, 6
+    for tick in range(50):
+        parcels.add(batch_of(range(recording.OLD_RECEPTIONS), BACKLOG), 100 + tick / 5, False)
+        ticks, plan = parcels.begin_turn(), parcels.plan_entry()
+        waits += [tick - each.tick for each in plan.chosen.values()]
+        parcels.note_committed(Header(0.0, plan.through, 0, 0), [*plan.chosen])
+        parcels.end_turn(ticks)
+        step = parcels.take_for_sifting()
+        parcels.note_sifted(step, parcels.carried() | {n: each.batch for n, each in step.items()})
+    assert len(waits) > 90 and 0 < max(waits) < 5

@@ -26,7 +26,7 @@ from skywatch.live.ingest.peers.courier import Courier
 from skywatch.live.ingest.peers.reports import Report, as_bits
 from skywatch.live.ingest.recording import holding
 from skywatch.live.ingest.recording import parcels as recording
-from skywatch.live.ingest.recording.ledger import Ledger, unpack_receipts
+from skywatch.live.ingest.recording.ledger import Ledger, pack_receipts, unpack_receipts
 from skywatch.live.ingest.recording.receipts import FIRST, receipts_for
 from skywatch.live.ingest.recording.recorder import Outlet, Recorder
 from skywatch.live.ingest.recording.sifting import MARGIN_S, Sifter
@@ -434,7 +434,8 @@ def receipts_of(recorded):
 
 
 def left_of(parts, recorded):
-    return (sifter := Sifter()).sift(parts, sifter.wanted(parts, 0.0), receipts_of(recorded)).left
+    wanted = (sifter := Sifter()).wanted(parts, 0.0)
+    return sifter.sift(parts, wanted, pack_receipts(receipts_of(recorded))).left
 
 
 @pytest.mark.parametrize(
@@ -469,8 +470,8 @@ async def test_a_node_asks_only_for_the_receipts_of_what_it_has_in_hand_and_for_
     own, seconds = stream[stream["receiver"] == 1], []
     for part in np.split(own[100:400], 20):
         wanted = sifter.wanted([part], START + 600)
-        receipts = unpack_receipts(await ledger.find(wanted.stretches))
-        seconds += receipts["second"].tolist()
+        receipts = await ledger.find(wanted.stretches)
+        seconds += unpack_receipts(receipts)["second"].tolist()
         assert not len(*sifter.sift([part], wanted, receipts).left)
     assert sorted(seconds) == [*np.arange(20 - MARGIN_S, 80 + MARGIN_S) + START]
 
@@ -487,7 +488,7 @@ async def test_a_damaged_file_of_receipts_costs_only_its_own(tmp_path, damage):
 
     wanted = (sifter := Sifter()).wanted(runs, START + 600)
     found = await Ledger(tmp_path).find(wanted.stretches)
-    assert [*map(len, sifter.sift(runs, wanted, unpack_receipts(found)).left)] == [5, 0]
+    assert [*map(len, sifter.sift(runs, wanted, found).left)] == [5, 0]
 
 
 @pytest.mark.parametrize(

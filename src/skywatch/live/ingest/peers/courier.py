@@ -17,9 +17,8 @@ from numpy.lib.recfunctions import require_fields
 
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
-from skywatch.base.records import join
 from skywatch.live.ingest.peers.reports import Report
-from skywatch.live.ingest.recording.ledger import Ledger, unpack_receipts
+from skywatch.live.ingest.recording.ledger import Ledger
 from skywatch.live.ingest.recording.receipts import RECEIPT, receipts_for
 from skywatch.live.ingest.recording.sifting import MARGIN_S
 from skywatch.live.ingest.recording.spares import Spares
@@ -129,16 +128,15 @@ class Courier:
                 self._deliver(node, receipts.compress((nodes == node) & answers))
             )
 
-    async def ask(self, stretches: Array) -> Array:
-        """Returns the receipts that other nodes have for them, as far as they say in time."""
+    async def ask(self, stretches: Array) -> bytes:
+        """Returns, packed, the receipts that other nodes have for them and give in time."""
         if not len(stretches):
-            return np.zeros(0, RECEIPT)
+            return b""
         age_s = self._spares.through - float(np.median(stretches["first"] + MARGIN_S))
         wait_s = min(max(WAITING_SHARE * age_s, _LEAST_WAIT_S), _MOST_WAIT_S)
         data = zstandard.compress(pack(_ASK_FORMAT, stretches), 1)
         nodes = [node for node, each in self._peers.items() if each.has_receipts]
-        answers = await asyncio.gather(*(self._ask(node, data, wait_s) for node in nodes))
-        return await asyncio.to_thread(lambda: join([*map(unpack_receipts, answers)], RECEIPT))
+        return b"".join(await asyncio.gather(*(self._ask(node, data, wait_s) for node in nodes)))
 
     async def _ask(self, node: int, data: bytes, wait_s: float) -> bytes:
         """One that does not answer is left out until it is heard again."""

@@ -64,7 +64,7 @@ HELD_BYTES: Final = 26
 _PROMPT_TICKS = 2
 _HALF_TICK_S = 0.1
 _UNTOLD_S = 30.0  # before a waiting parcel. Few receivers are in none of those between.
-_CARRIED_PARCELS = 64
+_CARRIED_PARCELS, _CARRIED_TICKS = 64, 3  # the most that go into the next step, and wait for it
 _RUN_WEIGHT = 5  # in receptions, so that a step's receipts fit in a message
 _EXCESS_SAVES = 0.95
 _COUNT, _TIME = attrgetter("count"), attrgetter("time")
@@ -83,6 +83,7 @@ class Parcel:
     held: bool = False
     taken: bool = False  # for sifting
     sifted: bool = False
+    ripe_at: float = math.inf  # the tick from which it need wait for no more sifting
     lot: Lot | None = None  # while its receptions may yet be dropped, and no entry takes it
     hold_at: float = math.inf  # a tick, if that may be sooner than its own time suggests
     tick: int = 0  # at which it was added; these stand still in a freeze
@@ -378,7 +379,7 @@ class Parcels:
         is_sifting = self._sifts and not all(each.sifted for _, each in self._old())
         for number, parcel in self._waiting.items():
             if (is_fresh := parcel.is_fresh(through)) or self._room > 0:
-                is_ripe = not is_sifting or (parcel.sifted and number not in self._carried)
+                is_ripe = not is_sifting or parcel.ripe_at <= self._ticks
                 if parcel.is_due(through) and (is_fresh or is_ripe):
                     chosen[number] = parcel
                     cost = max(parcel.cost, parcel.count * earned // MOST_OLD)
@@ -442,13 +443,14 @@ class Parcels:
     def note_sifted(self, step: dict[int, Parcel], left: dict[int, Batch]) -> None:
         """One that the disk did not give is tried again for its entry."""
         for parcel in step.values():
-            parcel.sifted = True
+            parcel.sifted, parcel.ripe_at = True, self._ticks
         self._carried, room = [], CARRIED_RECEPTIONS
         for number in sorted(left.keys() & self._waiting.keys(), reverse=True):
             self._waiting[number].keep_only(left[number])
             if room > 0 and len(self._carried) < _CARRIED_PARCELS:
                 self._carried.append(number)
                 room -= self._waiting[number].count
+                self._waiting[number].ripe_at += _CARRIED_TICKS * (number in step)
 
     @property
     def _sifts(self) -> bool:

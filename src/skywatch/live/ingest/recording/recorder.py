@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import structlog
@@ -16,9 +17,8 @@ from skywatch.live.ingest.recording.sifting import Sifter, Wanted
 from skywatch.live.ingest.recording.spares import Lot
 
 _HELD_AT_ONCE = 8  # so that a slow disk syncs them together
-_STEPS_AHEAD = (
-    1  # that wait for their receipts, between the one being read and the one being sifted
-)
+_READERS, _READ_AT_ONCE = 4, 16  # of what an earlier run held
+_STEPS_AHEAD = 2  # that wait for receipts, between the one being read and the one being sifted
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
 WAITING = Gauge("skywatch_receptions_waiting", "Receptions read and not yet committed")
@@ -36,7 +36,7 @@ class _Step(NamedTuple):
     batches: dict[int, Batch]  # of those that the disk gave
     sifter: Sifter
     wanted: Wanted
-    receipts: Awaitable[Array]
+    receipts: Awaitable[bytes]
 
 
 class Recorder(Parcels):
@@ -59,11 +59,17 @@ class Recorder(Parcels):
         if last:
             unused = max([next_parcel(last) - 1, *holding.numbers()]) + 1
             holding.convert_first_format(last.through, unused)
-        for number in self.begin(last, holding.numbers(), now):
-            try:
-                self.inherit(number, holding.read(number))
-            except OSError:
-                self.inherit_unread(number)
+        numbers = self.begin(last, holding.numbers(), now)
+        with ThreadPoolExecutor(_READERS) as readers:  # it takes no feeders meanwhile
+            for start in range(0, len(numbers), _READ_AT_ONCE):
+                reads = {
+                    n: readers.submit(holding.read, n) for n in numbers[start:][:_READ_AT_ONCE]
+                }
+                for number, read in reads.items():
+                    try:
+                        self.inherit(number, read.result())
+                    except OSError:
+                        self.inherit_unread(number)
         WAITING.set_function(lambda: self.waiting)
 
     def add(
@@ -93,7 +99,7 @@ class Recorder(Parcels):
             self.end_turn(ticks)
             self._committed.set()
 
-    async def sift_backlogs(self, ask: Callable[[Array], Coroutine[None, None, Array]]) -> None:
+    async def sift_backlogs(self, ask: Callable[[Array], Coroutine[None, None, bytes]]) -> None:
         """In threads, so that it takes idle cores and not live traffic's. `ask` gets receipts."""
         sifter, steps = None, asyncio.Queue[_Step](_STEPS_AHEAD)
 

@@ -12,7 +12,7 @@ from prometheus_client import Counter
 from skywatch.base.jit import Array, kernel
 from skywatch.base.records import dealt
 from skywatch.core.intake.records import CLOCKED, EXCESS, RECEPTION
-from skywatch.live.ingest.recording.ledger import BEHIND_S, STRETCH
+from skywatch.live.ingest.recording.ledger import BEHIND_S, STRETCH, unpack_receipts
 from skywatch.live.ingest.recording.receipts import RECEIPT, Matches, Receipts
 from skywatch.live.ingest.recording.spares import DROPPED
 
@@ -55,8 +55,9 @@ class Sifter:
         asked["first"][rows], asked["last"][rows] = first, np.minimum(last, now - BEHIND_S)
         return Wanted(wanted.compress(wanted["first"] <= last), asked["first"].copy())
 
-    def sift(self, parts: list[Array], wanted: Wanted, receipts: Array) -> Sifted:
+    def sift(self, parts: list[Array], wanted: Wanted, packed: bytes) -> Sifted:
         """A copy that was read before the recorded one is left for its time, and not judged."""
+        receipts = unpack_receipts(packed)
         self._receipts.forget_before(wanted.useful_from, room=len(receipts))
         self._receipts.add(receipts)
         latest, left = np.zeros(_receivers_in(parts), _LATEST), []
@@ -72,8 +73,8 @@ class Sifter:
 
 def warm() -> None:
     copies, sifter = np.zeros(1, RECEPTION), Sifter()
-    sifter.sift([copies], sifter.wanted([copies], 0.0), receipts := np.zeros(1, RECEIPT))
-    dealt(receipts, np.zeros(1), 1)
+    sifter.sift([copies], sifter.wanted([copies], 0.0), b"")
+    dealt(np.zeros(1, RECEIPT), np.zeros(1), 1)
 
 
 def _receivers_in(parts: list[Array]) -> int:
