@@ -19,6 +19,7 @@ from skywatch.live.ingest.stance import Health
 _ALL_CALL = 11  # its downlink format
 _MOST_DESCRIBED = 500  # in one report. More take turns.
 _DEAF_REPORTS = 4  # longer than a live frame can be on its way
+_Numbered = list[tuple[int, Connection]]
 
 SENT_ON = Counter("skywatch_feeders_sent_on", "Feeders asked to move to another node")
 
@@ -64,7 +65,9 @@ class Gossip:
         self._hubs.domain = self.peers.domain
         self._hubs.hear(map(self._of_hubs, heard), now)
         roll, sending = self._feeders.roll, self._sending(now)
-        sound = self._keeping_up(self.peers, roll.staying, sending, now)
+        are_live = roll.feeds >= 0
+        are_live[are_live] = self._batcher.intake.are_live(roll.feeds[are_live], now)
+        sound = self._keeping_up(self.peers, roll.staying, roll.receivers, are_live, sending)
         spare = self.peers.to_send_on(sound, sending, slow=health.slow, spooling=roll.spooling)
         if spare := spare + self._spare_hubs(sending, now):
             self._feeders.send_away(spare)
@@ -145,21 +148,19 @@ class Gossip:
 
         hubs = self._feeders.roll.hubs
         staying = [(self._hub_numbers[str(each.sender)], each) for each in hubs]
-        live = np.array([n for n, _ in staying], np.int64)[self._are_live(hubs, now)]
-        sound = self._keeping_up(self._hubs, staying, live, now)
+        rows, are_live = np.array([n for n, _ in staying], np.int64), self._are_live(hubs, now)
+        sound = self._keeping_up(self._hubs, staying, rows, are_live, live := rows[are_live])
         return [*filter(is_doubled, self._hubs.to_send_on(sound, live, slow=False))]
 
     def _keeping_up(
-        self, peers: Peers, staying: list[tuple[int, Connection]], sending: Array, now: float
-    ) -> list[tuple[int, Connection]]:
+        self, peers: Peers, staying: _Numbered, rows: Array, is_live: Array, sending: Array
+    ) -> _Numbered:
         """Leaves out Beast connections that lag behind another of the same sender, or may do.
 
         Such a one must stay, since its feeder would drop what it has yet to deliver. Nor can it
         stand in for the other.
         """
-        rows = np.array([row for row, _ in staying], np.int64)
         is_heard = (peers.elsewhere(rows) >= 0) | (peers.elsewhere(rows, here=True) >= 0)
-        is_live = self._are_live([each for _, each in staying], now)
         doubted = np.flatnonzero((is_heard | (np.bincount(rows)[rows] > 1)) & ~is_live)
         is_busy = is_heard[doubted] | np.isin(rows[doubted], sending)
         twins = (staying[place][1] for place in doubted.tolist())

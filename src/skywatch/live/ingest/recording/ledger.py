@@ -28,7 +28,7 @@ LATE_FEED_S: Final = 60.0
 """Receipts are kept for this much longer, since a node cannot tell of what it has yet to read."""
 LEAST_FREE_BYTES: Final = 1 << 30
 """The disk's last room is for what cannot be done without."""
-MOST_FOUND: Final = 200_000
+MOST_FOUND: Final = 250_000
 """So many fit in a message."""
 
 _PAGE_S: Final = 4

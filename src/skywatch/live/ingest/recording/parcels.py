@@ -38,8 +38,8 @@ OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry, at a `pace` of 1. They cost scorers more than live ones."""
 MOST_OLD: Final = 500_000
 """In one entry, however little they cost scorers."""
-SIFTED_RECEPTIONS: Final = 1_000_000
-"""In one step (48 MB). Each takes a few turns of the event loop, which are slow on a busy node."""
+SIFTED_RECEPTIONS: Final = 2_500_000
+"""In one step. Each waits for a turn of the event loop, and a starved node has two a second."""
 MOST_LEFT: Final = 2_000_000
 """Of what sifting has left, which stays in memory. It then waits for the shards."""
 CARRIED_RECEPTIONS: Final = 200_000
@@ -65,7 +65,7 @@ _PROMPT_TICKS = 2
 _HALF_TICK_S = 0.1
 _UNTOLD_S = 30.0  # before a waiting parcel. Few receivers are in none of those between.
 _CARRIED_PARCELS, _CARRIED_TICKS = 64, 3  # the most that go into the next step, and wait for it
-_RUN_WEIGHT = 5  # in receptions, so that a step's receipts fit in a message
+_RUN_WEIGHT = 10  # in receptions, so that a step's receipts fit in a message
 _EXCESS_SAVES = 0.95
 _COUNT, _TIME = attrgetter("count"), attrgetter("time")
 _PARCELS_PER_S = 1_000_000  # far more than any node numbers

@@ -1,9 +1,10 @@
 """Takes parcels to the reception log and to the disk, as `parcels.py` decides."""
 
 import asyncio
+import os
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import structlog
 from prometheus_client import Counter, Gauge
@@ -18,12 +19,18 @@ from skywatch.live.ingest.recording.spares import Lot
 
 _HELD_AT_ONCE = 8  # so that a slow disk syncs them together
 _READERS, _READ_AT_ONCE = 4, 16  # of what an earlier run held
-_STEPS_AHEAD = 2  # that wait for receipts, between the one being read and the one being sifted
+_STEPS_AHEAD = 1  # that wait for receipts, between the one being read and the one being sifted
 
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
 WAITING = Gauge("skywatch_receptions_waiting", "Receptions read and not yet committed")
 
+_SIFTERS = ThreadPoolExecutor(2, "sifter", os.nice, (10,))  # on Linux, that is for the one thread
+_T = TypeVar("_T")
 _log = structlog.get_logger()
+
+
+async def _when_idle(work: Callable[..., _T], *arguments: object) -> _T:
+    return await asyncio.get_running_loop().run_in_executor(_SIFTERS, work, *arguments)
 
 
 class Outlet(NamedTuple):
@@ -105,7 +112,7 @@ class Recorder(Parcels):
 
         async def begin(parcels: dict[int, Parcel], sifter: Sifter) -> _Step:
             known = {number: parcel.batch for number, parcel in parcels.items()}
-            batches, wanted = await asyncio.to_thread(self._read_for, sifter, known)
+            batches, wanted = await _when_idle(self._read_for, sifter, known)
             return _Step(parcels, batches, sifter, wanted, tasks.create_task(ask(wanted.stretches)))
 
         async def end_each() -> None:
@@ -130,7 +137,7 @@ class Recorder(Parcels):
         receipts = await step.receipts
         if batches := dict(sorted((self.carried() | step.batches).items())):
             parts = [batch.receptions for batch in batches.values()]
-            left, latest = await asyncio.to_thread(step.sifter.sift, parts, step.wanted, receipts)
+            left, latest = await _when_idle(step.sifter.sift, parts, step.wanted, receipts)
             self.spares.note_dropped(latest)
             for number, receptions in zip([*batches], left, strict=True):
                 batches[number] = batches[number]._replace(receptions=receptions)
