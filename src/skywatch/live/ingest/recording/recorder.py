@@ -1,14 +1,15 @@
 """Takes parcels to the reception log and to the disk, as `parcels.py` decides."""
 
 import asyncio
-import os
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple, TypeVar
+from functools import partial
+from typing import NamedTuple
 
 import structlog
 from prometheus_client import Counter, Gauge
 
+from skywatch.base.background import to_background
 from skywatch.base.jit import Array
 from skywatch.core.intake.records import Batch
 from skywatch.formats.receptions import Header, next_parcel
@@ -24,13 +25,7 @@ _STEPS_AHEAD = 1  # that wait for receipts, between the one being read and the o
 RECORDED = Counter("skywatch_receptions_recorded", "Receptions committed to the reception log")
 WAITING = Gauge("skywatch_receptions_waiting", "Receptions read and not yet committed")
 
-_SIFTERS = ThreadPoolExecutor(2, "sifter", os.nice, (10,))  # on Linux, that is for the one thread
-_T = TypeVar("_T")
 _log = structlog.get_logger()
-
-
-async def _when_idle(work: Callable[..., _T], *arguments: object) -> _T:
-    return await asyncio.get_running_loop().run_in_executor(_SIFTERS, work, *arguments)
 
 
 class Outlet(NamedTuple):
@@ -112,7 +107,7 @@ class Recorder(Parcels):
 
         async def begin(parcels: dict[int, Parcel], sifter: Sifter) -> _Step:
             known = {number: parcel.batch for number, parcel in parcels.items()}
-            batches, wanted = await _when_idle(self._read_for, sifter, known)
+            batches, wanted = await to_background(partial(self._read_for, sifter, known))
             return _Step(parcels, batches, sifter, wanted, tasks.create_task(ask(wanted.stretches)))
 
         async def end_each() -> None:
@@ -137,7 +132,8 @@ class Recorder(Parcels):
         receipts = await step.receipts
         if batches := dict(sorted((self.carried() | step.batches).items())):
             parts = [batch.receptions for batch in batches.values()]
-            left, latest = await _when_idle(step.sifter.sift, parts, step.wanted, receipts)
+            sift = partial(step.sifter.sift, parts, step.wanted, receipts)
+            left, latest = await to_background(sift)
             self.spares.note_dropped(latest)
             for number, receptions in zip([*batches], left, strict=True):
                 batches[number] = batches[number]._replace(receptions=receptions)

@@ -235,6 +235,7 @@ def warm() -> None:
     spares.hear(receipts)
     spares.is_well = True
     spares.sift(empty_batch()._replace(receptions=copies), Tick(1.0, 0.2, 0.8), None)
+    _note_dropped(copies, np.zeros(2, bool), _UNKNOWN.repeat(2))
 
 
 def _lot_of(copies: Array, tick: Tick, *, is_slow: bool) -> Lot:
