@@ -68,6 +68,7 @@ class _Plain:
             stays = ~np.isin(self.columns["id"], [*map(id, changed)])
             new = [each for each in changed if each.is_plain and not each.closed]
             columns = join([self.columns[stays], np.array([*map(_columns_of, new)], _PLAIN)])
+            columns["unfinished"][len(columns) - len(new) :] = True  # so that they are handed over
             order = np.argsort(columns["receiver"], kind="stable")
             self.connections = np.append(self.connections[stays], np.array(new, object))[order]
             self.columns = columns.take(order)
@@ -152,7 +153,7 @@ class Feeders:
         reads = self._reader.read(files)
         is_full = reads.sizes == _READ_BYTES
         room = SWEEP_BYTES - _READ_BYTES * int(np.count_nonzero(is_full))
-        unusual = (reads.sizes == 0) | is_full | unfinished | (feeds < 0)
+        unusual = (reads.sizes == 0) | is_full | unfinished
         self._handed = np.flatnonzero(unusual).tolist()
         first = {plain[index]: reads.of(index) for index in self._handed}
         for index in np.flatnonzero(reads.sizes == 0).tolist():
