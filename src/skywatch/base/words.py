@@ -5,7 +5,6 @@ Nothing checks that they lie within the array.
 
 from typing import Any
 
-import numpy as np
 from llvmlite import ir
 from numba import config, extending, types
 
@@ -31,27 +30,6 @@ def put_word(data: Array, at: int, word: int) -> None:
     else:
         for place in range(8):
             data[at + place] = word >> 56 - 8 * place & 0xFF
-
-
-@inner
-def places_of(byte: int, data: Array, at: int) -> int:
-    """A bit for each of sixteen bytes, from the lowest, that is this one."""
-    if _COMPILED:
-        return int(_compare(data, at, byte))
-    return int((data[at : at + 16] == byte) @ (1 << np.arange(16)))
-
-
-@extending.intrinsic  # type: ignore[untyped-decorator]
-def _compare(_context: Any, data: Any, at: Any, byte: Any) -> Any:
-    def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        vector = ir.VectorType(ir.IntType(8), 16)
-        address = builder.bitcast(_address(context, builder, data, arguments), vector.as_pointer())
-        one = builder.insert_element(vector(None), arguments[2], _WORD(0))
-        every = builder.shuffle_vector(one, one, ir.VectorType(ir.IntType(32), 16)(None))
-        equal = builder.icmp_unsigned("==", builder.load(address, align=1), every)
-        return builder.zext(builder.bitcast(equal, ir.IntType(16)), _WORD)
-
-    return types.int64(data, types.int64, types.uint8), generate
 
 
 @extending.intrinsic  # type: ignore[untyped-decorator]

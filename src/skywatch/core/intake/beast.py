@@ -12,7 +12,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner, kernel
-from skywatch.base.words import places_of, put_word, word_at
+from skywatch.base.words import put_word, word_at
 from skywatch.core.intake.records import FRAME
 
 SHORTEST_FRAME_BYTES: Final = 11
@@ -21,7 +21,7 @@ _MODE_AC, _MODE_S_LONG = 0x31, 0x33
 _RECEIVER_ID: Final = 0xE3
 _STAMP_BYTES: Final = 7  # six of clock and one of signal
 _LONGEST_BYTES: Final = 23  # of a frame with no byte escaped
-_SIX_BYTES = (1 << 48) - 1
+_SEVEN_BYTES, _ONES = (1 << 56) - 1, 0x01_0101_0101_0101
 _UUID_FRAME = re.compile(rb"\x1a\xe4([!-~]{36})")
 
 
@@ -102,13 +102,20 @@ def _read_plain(data: Array, at: int, frame: Record) -> int:
 
     It does not branch on the length, which the processor could not predict.
     """
-    kind = int(np.int64(data[np.uint64(at + 1)]))
-    is_long = kind & 1
-    escapes = places_of(_ESCAPE, data, at) | places_of(_ESCAPE, data, at + 7) << 7 & -is_long
-    if (kind | 1) ^ _MODE_S_LONG | escapes ^ 1:
+    start, stamp = word_at(data, at) >> 48, word_at(data, at + 1) & _SEVEN_BYTES
+    is_long, front = start & 1, word_at(data, at + 8) & _SEVEN_BYTES
+    back = word_at(data, at + 15) & _SEVEN_BYTES & -is_long
+    escapes = _escapes_in(stamp) | _escapes_in(front) | _escapes_in(back)
+    if (start | 1) ^ (_ESCAPE << 8 | _MODE_S_LONG) | escapes:
         return 0
-    frame.clock, frame.length = word_at(data, at) & _SIX_BYTES, 7 + 7 * is_long
-    frame.signal = data[np.uint64(at + 8)]
-    put_word(frame.data, 0, word_at(data, at + 9))
-    put_word(frame.data, 6, word_at(data, at + 15) & (-is_long | -1 << 56))
+    frame.clock, frame.signal, frame.length = stamp >> 8, stamp & 0xFF, 7 + 7 * is_long
+    put_word(frame.data, 0, front << 8)
+    put_word(frame.data, 6, front << 56 | back)
     return 16 + 7 * is_long
+
+
+@inner
+def _escapes_in(seven: int) -> int:
+    """Returns 0 if none of these bytes is one."""
+    differences = seven ^ _ESCAPE * _ONES
+    return (differences - _ONES) & ~differences & 0x80 * _ONES

@@ -14,7 +14,6 @@ from skywatch.base.cache import lined_zeros, prefetch
 from skywatch.base.jit import Array, Record, inner
 from skywatch.core.intake.clock import is_marker
 from skywatch.core.intake.frames import (
-    GOOD,
     POOR,
     UNGRADED,
     address_of,
@@ -36,10 +35,9 @@ RECOVERY_S: Final = 6
 REMINDER_S: Final = 60
 """Otherwise one is kept this often, so that the engine knows a fall for what it is."""
 
-_BUCKETS, _WAYS = 1 << 16, 4  # a newcomer takes the first forgotten row, or else the longest unheard
+_BUCKETS, _WAYS = 1 << 16, 4  # a newcomer takes the row in its bucket that is longest unheard
 _UNKNOWN, _ALOFT, _ON_GROUND, _ON_WHEELS = range(4)  # by a frame's type; by the ground switch
 _SAYS_GROUND, _SAYS_AIRBORNE = 4, 5  # in the capability field; its other values say neither
-_LATELY_S = 10.0  # so it may be forgotten this much sooner
 _VELOCITY = 19  # its type code
 _NAMING_FORMATS = 1 << 11 | 1 << 17 | 1 << 18
 
@@ -55,6 +53,7 @@ _FIX = np.dtype(
     ],
     align=True,
 )
+_BUCKET_BYTES = _WAYS * _FIX.itemsize
 
 
 def new_table() -> Array:
@@ -65,7 +64,7 @@ def new_table() -> Array:
 @inner
 def warm(table: Array, frame: Record) -> None:
     """Fetch what this frame may soon need."""
-    prefetch(table[_bucket_of(address_of(frame.data)), 0], 0, 1)
+    prefetch(table[_bucket_of(address_of(frame.data)), 0], 0, _BUCKET_BYTES)
 
 
 @inner
@@ -81,16 +80,15 @@ def is_routine(table: Array, frame: Record, is_witness: bool) -> bool:
     It has no branch, since the processor could not predict which kind of frame is next.
     """
     address = address_of(frame.data) | (not is_witness) << 24
-    bucket = table[_bucket_of(address)]
-    fix = bucket[np.uint64(bucket[1].address == address)]  # few are in its second line
+    bucket, found = table[_bucket_of(address)], 0
+    for way in range(1, _WAYS):
+        found |= way * (bucket[way].address == address)
+    fix = bucket[found & _WAYS - 1]
     unplaced_s = frame.server_time - (fix.placed - fix.lead_s * (frame.receiver != fix.feed))
     is_placed = (unplaced_s <= UNPLACED_S) & (frame.server_time > fix.placed - UNPLACED_S)
-    is_aloft, is_short = fix.whereabouts == _ALOFT, frame.length == 7
-    body, untold_s = body_of(frame.data), _untold_s(fix, frame)
-    is_told = (grade_of_nacp(body) == GOOD) & (untold_s > 0) & (untold_s <= REMINDER_S)
-    is_flying = is_aloft & is_placed & (is_short | (body >> 51 == _VELOCITY) | is_told)
-    is_idle = (not is_aloft) & is_short & (abs(frame.server_time - fix.heard) < _LATELY_S)
-    return bool((fix.address == address) & (is_flying | is_idle) & (not says_ground(frame.data[0])))
+    is_flying = (fix.address == address) & (fix.whereabouts == _ALOFT) & is_placed
+    says_no_more = (frame.length == 7) | (frame.data[4] >> 3 == _VELOCITY)
+    return bool(is_flying & says_no_more & (not says_ground(frame.data[0])))
 
 
 @inner
@@ -135,7 +133,7 @@ def _is_nacp_wanted(fix: Record, frame: Record) -> bool:
     grade, second = grade_of_nacp(body_of(frame.data)), int(frame.server_time)
     if grade == UNGRADED:
         return False
-    untold_s = _untold_s(fix, frame)
+    untold_s = (second - fix.nacp_told + 0x8000 & 0xFFFF) - 0x8000
     if grade == POOR:
         fix.nacp_told = second + RECOVERY_S & 0xFFFF
     elif abs(untold_s) > REMINDER_S:
@@ -143,11 +141,6 @@ def _is_nacp_wanted(fix: Record, frame: Record) -> bool:
     else:
         return bool(untold_s <= 0)
     return True
-
-
-@inner
-def _untold_s(fix: Record, frame: Record) -> int:
-    return int((int(frame.server_time) - fix.nacp_told + 0x8000 & 0xFFFF) - 0x8000)
 
 
 @inner
@@ -190,7 +183,7 @@ def _row_for(table: Array, frame: Record, is_witness: bool) -> Record:
         if bucket[way].address == address:
             fix = bucket[way]
             break
-        if bucket[way].heard < fix.heard >= time - REMEMBERED_S:
+        if bucket[way].heard < fix.heard:
             fix = bucket[way]
     if fix.address != address or abs(time - fix.heard) > REMEMBERED_S:
         fix.address, fix.whereabouts = address, _UNKNOWN

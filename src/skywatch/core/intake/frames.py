@@ -81,9 +81,10 @@ def grade_of_nic(body: int) -> int:
 @inner
 def grade_of_nacp(body: int) -> int:
     """Of any squitter. An airborne status has one from version 1, and a target state from 2."""
-    is_status = (body >> 48 == 31 << 3) & (body >> 13 & 7 != 0)
-    is_graded = is_status | (body >> 49 == 29 << 2 | 1)
-    return is_graded * (POOR if body >> 13 - 5 * is_status & 15 < 8 else GOOD)
+    is_status = body >> 48 == 31 << 3 and body >> 13 & 7 != 0
+    if not is_status and body >> 49 != 29 << 2 | 1:
+        return UNGRADED
+    return POOR if body >> (8 if is_status else 13) & 15 < 8 else GOOD
 
 
 @inner

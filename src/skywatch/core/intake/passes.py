@@ -79,14 +79,18 @@ def classify(
 ) -> tuple[int, int, int, int, int]:
     """Returns how many notes, feeds, positions, identifications and unplaced frames there are."""
     count = feeds = positions = identifications = unplaced = passed = 0
-    is_witness, is_late = True, False
-    notes = notes[: _thin_out(frames, notes[: _shortlist(frames, notes)], known, fed)]
-    for place, listed in enumerate(notes):
-        fixes.warm(known, frames[notes[np.uint64(min(place + _AHEAD, len(notes) - 1))].row])
+    last, is_witness, is_late = _shortlist(frames, notes) - 1, True, False
+    for place, listed in enumerate(notes[: last + 1]):
+        fixes.warm(known, frames[notes[np.uint64(min(place + _AHEAD, last))].row])
         frame, is_inside, passed = frames[listed.row], listed.is_inside, passed + listed.passed
         if not is_inside:
-            feeds, (is_witness, is_late) = max(feeds, frame.receiver + 1), _standing(fed, frame)
-        note = notes[np.uint64(count)]
+            feeds, is_known = max(feeds, frame.receiver + 1), frame.receiver < len(fed)
+            is_witness = not is_known or _is_witness(fed[frame.receiver], frame)
+            is_late = is_known and 0.0 < fed[frame.receiver].live < frame.server_time - lag.LIVE_S
+        elif not is_late and fixes.is_routine(known, frame, is_witness):
+            passed += _shows_listening(frame)
+            continue
+        note = notes[count]
         note.kind, note.unplaced = _OTHER, False
         if frame.length == 14 and is_position_message(frame.data):
             note.kind, positions = _POSITION, positions + 1
@@ -109,49 +113,21 @@ def classify(
 @inner
 def _shortlist(frames: Array, notes: Array) -> int:
     """Begin a note for each frame that names its aircraft, or is at an end of its flush."""
-    row, count, passed, last = 0, 0, 0, len(frames) - 1
-    while row <= last:  # a flush at a time
-        frame, follows = frames[np.uint64(row)], False
-        receiver, time = frame.receiver, frame.server_time
-        while row < last:  # with no branch on a frame's kind, which could not be predicted
-            after, note = frames[np.uint64(row + 1)], notes[np.uint64(count)]
-            if after.receiver != receiver or after.server_time != time:
-                break
-            is_inside = follows & (after.length >= 7)
-            note.row, note.passed, note.is_inside = row, passed, is_inside
-            is_listed = fixes.names_aircraft(frame) | (not is_inside)
-            count, passed = count + is_listed, passed + _shows_listening(frame) & is_listed - 1
-            row, frame, follows = row + 1, after, frame.length >= 7
-        note = notes[np.uint64(count)]
-        note.row, note.passed, note.is_inside = row, passed, False
-        row, count, passed = row + 1, count + 1, 0
+    count, passed, follows, last = 0, 0, False, len(frames) - 1
+    for row, frame in enumerate(frames):  # with no branch, since none could be predicted
+        after, note = frames[np.uint64(min(row + 1, last))], notes[np.uint64(count)]
+        is_same = (frame.receiver == after.receiver) & (frame.server_time == after.server_time)
+        is_inside = follows & is_same & (after.length >= 7) & (row < last)
+        note.row, note.passed, note.is_inside = row, passed, is_inside
+        is_listed = fixes.names_aircraft(frame) | (not is_inside)
+        count, passed = count + is_listed, (passed + _shows_listening(frame)) * (not is_listed)
+        follows = is_same & (frame.length >= 7)
     return count
 
 
 @inner
-def _thin_out(frames: Array, notes: Array, known: Array, fed: Array) -> int:
-    """Drop the notes of routine frames, again with no branch. Most that stay are positions."""
-    count, passed, is_witness, is_late = 0, 0, True, False
-    for place, listed in enumerate(notes):
-        fixes.warm(known, frames[notes[np.uint64(min(place + _AHEAD, len(notes) - 1))].row])
-        frame, is_inside, passed = frames[listed.row], listed.is_inside, passed + listed.passed
-        if not is_inside:
-            is_witness, is_late = _standing(fed, frame)
-        stays = (not fixes.is_routine(known, frame, is_witness)) | (not is_inside) | is_late
-        note = notes[np.uint64(count)]
-        note.row, note.passed, note.is_inside = listed.row, passed, is_inside
-        count, passed = count + stays, passed + _shows_listening(frame) & stays - 1
-    return count
-
-
-@inner
-def _standing(fed: Array, frame: Record) -> tuple[bool, bool]:
-    """Whether its feed is a witness, and whether that is late."""
-    if frame.receiver >= len(fed):
-        return True, False
-    feed, time = fed[frame.receiver], frame.server_time
-    is_witness = not feed.on_probation and time >= feed.quarantine.until
-    return bool(is_witness), bool(0.0 < feed.live < time - lag.LIVE_S)
+def _is_witness(feed: Record, frame: Record) -> bool:
+    return bool(not feed.on_probation and frame.server_time >= feed.quarantine.until)
 
 
 @inner
