@@ -16,6 +16,6 @@
 | A role of its own | It needs a place in layouts, upgrades and restores, and a duty of its own to fail over. |
 | Cancel the posting when the dispatcher stops asking, and begin again later. | This was the first design. A poster whose own loop was busy for a second while it loaded would take that for silence, and begin again for ever. Holding its posts back has no such loop. |
 
-**The check.** tests/cluster/test_poster.py freezes the poster and sees alerts go on, then kills it and its dispatcher, and sees every alert posted.
+**The check.** tests/cluster/test_poster.py freezes the poster and sees alerts go on, then kills it and its dispatcher, and sees every alert posted. It passed 20 times of 20, each on one core.
 
 **Cost.** Each dispatcher of a cluster with webhooks has one more process, with 80 MB of its own. It took 1.2 to 1.4 s of processor time to load, and about 0.5% of a core with two addresses. After an error in the poster, posts wait for a new process to load, which takes about 2 s more than restarting a task did.

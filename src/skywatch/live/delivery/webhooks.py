@@ -82,6 +82,7 @@ async def post_all(
     alerts = await SavedAlerts.load(await node.store.log(ALERTS))
     async with asyncio.TaskGroup() as group:
         group.create_task(alerts.follow())
+        group.create_task(alerts.listen(node.store.bus))
         while not is_on_duty():
             await asyncio.sleep(_POLL_S / 5)
         await Webhooks(node, alerts, is_on_duty).run(tell or partial(show, node))
