@@ -111,6 +111,18 @@ def test_streams_of_uneven_speed_that_come_back_one_by_one_read_the_log_once(see
     assert len(fetched) < 1.5 * TICKS * SHARDS
 
 
+def test_the_first_stream_that_comes_back_does_not_run_off_alone(fetched, monkeypatch):
+    monkeypatch.setattr(shards, "READ_TICKS", 128)
+
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            fetched.clear()
+            await asyncio.gather(*(catch_up(gateway, "west", lambda: 0, n / 3) for n in range(4)))
+
+    simulate(scenario, seed=0)
+    assert len(fetched) < 1.2 * TICKS * SHARDS
+
+
 def test_a_gateway_that_is_too_busy_for_any_stream_to_keep_pace_still_reads_the_log_once(
     fetched, monkeypatch
 ):
@@ -141,7 +153,9 @@ def test_a_stream_that_cannot_keep_pace_is_left_behind():
 
 
 @pytest.mark.parametrize("write_s", [0.3, 0.45, 0.9])
-def test_a_stream_that_gains_slowly_holds_up_no_quick_one(write_s):
+def test_a_stream_that_gains_slowly_holds_up_no_quick_one(write_s, monkeypatch):
+    monkeypatch.setattr(backlog, "_COMPANY_S", 0.0)
+
     async def scenario(world):
         async with feed_after_the_ticks(world) as gateway:
             slow = asyncio.create_task(catch_up(gateway, "east", lambda: write_s))

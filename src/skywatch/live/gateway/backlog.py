@@ -31,6 +31,8 @@ SPARE_S: Final = 2.0  # that it may lose at a time
 HELD_BYTES: Final = 48 << 20
 """Of a shard's loads. A slow client keeps one for long, so the oldest is dropped and read again."""
 _GATHER_S, _LOOK_S = 0.01, 0.1
+_COMPANY_SHARE, _COMPANY_S = 0.02, 2.0
+"""A stream first waits for company: for this share of the time that it is behind, or so long."""
 _SPELLER: Final = ThreadPoolExecutor(1, "sheets")
 
 
@@ -67,6 +69,7 @@ class _Want:
     after: int
     grade: int
     spare_s: float
+    starts: float = 0.0  # no read before this, by the event loop's clock
     read: asyncio.Task[None] | None = None  # that is to serve it
     due: float = 0.0  # once it has been served: when, by its clock, it should ask again
 
@@ -104,8 +107,10 @@ class Backlog:
                 spare_s = min(left_s, SPARE_S)
             elif rider.grade + 1 < len(PACES):
                 rider.grade += 1
-        wanted: asyncio.Future[Load] = asyncio.get_running_loop().create_future()
-        self._waiting[wanted] = _Want(rider, after, rider.grade, spare_s)
+        loop, behind_s = asyncio.get_running_loop(), (self.end - after) * self._tick_s
+        company_s = 0.0 if last else min(_COMPANY_SHARE * behind_s, _COMPANY_S)
+        wanted: asyncio.Future[Load] = loop.create_future()
+        self._waiting[wanted] = _Want(rider, after, rider.grade, spare_s, loop.time() + company_s)
         wanted.add_done_callback(self._leave)
         self._serve_within(_GATHER_S)
         return wanted
@@ -144,22 +149,25 @@ class Backlog:
             read.add_done_callback(self._end_read)
             for want in convoy:
                 want.read = read
-        if self._waiting:  # those that they wait for may be late, or may leave
+        if self._waiting:  # for company, or for those that may be late
             self._serve_within(_LOOK_S)
 
     def _next_convoy(self) -> list[_Want]:
         """The rearmost that waits for no other, and those that would wait for it."""
         free = [want for wanted, want in self._waiting.items() if not (want.read or wanted.done())]
         free.sort(key=lambda want: want.after)
+        now = asyncio.get_running_loop().time()
         coming = (
             want
             for rider, want in self._expected.items()
             if PACES[rider.grade] < math.inf and rider.clock() < want.due
         )
         awaited = {(self._kind(w), w.after) for w in (*coming, *self._reading.values())}
-        for first in {(self._kind(w), w.after): w for w in free}.values():
+        ready = {(self._kind(w), w.after): w for w in free if w.starts <= now}
+        for first in ready.values():
             if not any(self._waits_for(first, *each) for each in awaited):
-                return [w for w in free if self._waits_for(w, self._kind(first), first.after)]
+                rear = next(w for w in free if self._waits_for(first, self._kind(w), w.after))
+                return [w for w in free if self._waits_for(w, self._kind(rear), rear.after)]
         return []
 
     def _kind(self, want: _Want) -> tuple[bool, int]:
