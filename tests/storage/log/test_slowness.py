@@ -51,6 +51,7 @@ def test_a_machine_that_is_stalled_in_bursts_is_slow_but_one_pause_is_not():
     stalled, well = (Delays(processor=0.3), 1.3), (QUICK, LOOK_S)
     assert is_slow_after([stalled, well] * 4)
     assert is_slow_after([stalled, well, well] * 6)
+    assert not is_slow_after([(Delays(processor=0.0121), LOOK_S), well] * 50)
     assert not is_slow_after([(Delays(processor=20), 60), stalled, well])
 
 

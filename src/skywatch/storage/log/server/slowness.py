@@ -25,7 +25,7 @@ LOOK_S: Final = 0.5
 SLOWER_BY: Final = 4
 """Than the typical other machine."""
 SLOW_S: Final = 4 * LOOK_S
-"""Of slow looks, less half of the others. So a host that stalls it in bursts counts too."""
+"""Of slow looks, less half of the others, so bursts count too. One barely slow counts for half."""
 WELL_LOOKS: Final = 30  # in a row, before it is trusted again
 
 _LONGEST_LOOK_S: Final = 1.5 * LOOK_S  # that counts, since a pause or two is not slowness
@@ -74,13 +74,13 @@ class Judge:
         self._patience = self._probation = self._well_looks = 0
 
     def look(self, own: Delays, others: Collection[Delays], taken_s: float = LOOK_S) -> None:
-        def is_slow(part: str) -> bool:
+        def times_slow(part: str) -> float:
             usual_s = statistics.median_high(getattr(other, part) for other in others)
-            return bool(getattr(own, part) > max(getattr(SLOW, part), SLOWER_BY * usual_s))
+            return float(getattr(own, part) / max(getattr(SLOW, part), SLOWER_BY * usual_s))
 
-        cause = next(filter(is_slow, own.__struct_fields__), None) if others else None
-        self._recent.append(cause)
-        change_s = min(taken_s, _LONGEST_LOOK_S) * (1 if cause else -0.5)
+        times, part = max((times_slow(p), p) for p in own.__struct_fields__) if others else (0, "")
+        self._recent.append(cause := part if times > 1 else None)
+        change_s = min(taken_s, _LONGEST_LOOK_S) * (min(times / 2, 1) if cause else -0.5)
         self.doubt_s = min(max(self.doubt_s + change_s, 0.0), SLOW_S)
         if cause and self.doubt_s == SLOW_S:
             self._convict(statistics.mode(filter(None, self._recent)))
