@@ -51,3 +51,36 @@ which says that it is slow, waits in the queue; its standby could act on the kee
 - **A returning scorer left its shard with no writer for 45 s**, on overloaded machines. Probably it missed a second of the
   busy writer's heartbeats, and fenced before it had loaded. A scorer now catches up first, and gives up if the writer is
   heard again. That costs a real takeover nothing, since it could not have ticked sooner.
+
+## Slow hosts at full size
+
+In the whole `world`, one storing machine with half of its processor made every shard late. We found five gaps, by reading and with `python -m benchmarks.failover`. We could not saturate a server on five cores as that run did.
+
+| gap | cure |
+| --- | --- |
+| Only one machine could be slow at a time, since "one in eight" counted only those that speak. A later run's logs show starved machines that compute waiting minutes for that place. | One in four of those that store, and as many of the rest. |
+| A request for a machine that only computes always went through its home server, slow or not. So every shard's slices from that server's three machines still crossed it. | It goes through the other server of that data centre. |
+| A server can be starved while its keeper is woken on time. | The keeper times the server's answers. Over 25 ms, and four times the others', is slow. |
+| Four slow looks in five never come from a host that stalls for a second and then runs. | Slow looks add up by their length, and quick ones take off half of theirs. |
+| A dispatcher that still beat was never relieved. | Its standby asks the shards itself, and takes over if they are 1.5 s ahead of a dispatcher that is not gaining. |
+
+The keeper of a slow machine now gives up all its lanes. Writers had taken up to 3.7 s after the machine was called slow, and the keeper took 0.5 to 1.3 s.
+
+One run each, with each fault for 20 s:
+
+| fault | before | now |
+| --- | --- | --- |
+| A server has half of the time that it needs | Never called slow. The typical verdict went from 0.39 to 0.65 s. | Slow after 2.4 s. From 0.40 to 0.53 s. |
+| A writer's machine stops for 0.8 s in every 1.6 | Never called slow. From 0.35 to 0.83 s. | Slow after 5.6 s, and the shard moved 0.7 s later. From 0.36 to 0.64 s. |
+| The dispatcher has a fifth of the time that it needs | Never relieved. The typical alert waited 1.2 s from its tick, and the worst 3.6 s. | Relieved after 4.7 s. The typical alert waited 0.2 s, and the worst 4.0 s. |
+
+### Wrong guesses
+
+- **The starved dispatcher was first relieved only after 8 s, when it fell silent.** It slept through its acknowledgements, so its beats said that storage was slow, and a writer that waits for storage is left alone. That wait is now counted in the beats that it has lived through. Scorers had the same gap.
+- **The relieved dispatcher took the duty straight back,** since its successor was still working off the backlog. It now waits 30 s. And no standby takes a duty from a live writer just after it has itself stalled.
+- **Adding looks up convicted too easily.** A machine that was woken 13 ms late, against a limit of 12, was called slow in a repair. A look that is barely slow now counts for half.
+
+### What it costs
+
+A slow machine may hold a data centre's only replica of a lane. That lane is then led beside its writer, and losing the writer's data centre costs an election: 3.1 s to the takeover in the one case seen.
+More machines can be slow at once, so more can be healed away after ten minutes.

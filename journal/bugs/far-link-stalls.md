@@ -17,6 +17,8 @@
 
 [An independent test of two failures](../checking-two-failures.md#what-did-not-hold) found it far more often: in 8 to 21% of statuses, while no verdict took over 3.1 s. Its hosts were starved, and the cause is not traced.
 Since [the status goes by place](../status-by-place.md), lagging nodes no longer delay an operator that lacks nothing. That run was not repeated, and the other suspect remains: `delayed` begins when a watermark is 1.75 s old, because the engine may hold a message until 3.25 s after it was sent.
+With two of six machines dead and 500 aircraft, none of 423 and of 426 statuses said `delayed` from 10 s after the loss (`python -m benchmarks.failover lose-two`, before and after this release's work on failover). So the loss alone does not cause it.
+In the whole `world`, streams were typically 2.0 s behind over a run with a cut, and 78% of statuses said `delayed`.
 To do better, a tick would have to say how old its oldest unjudged message really is.
 
 Tests, expected to fail: the three timed promises on data centres in tests/faults/test_partitions.py.
