@@ -107,6 +107,7 @@ class Feed:
         self.next_round = 0
         self.newest = [UNKNOWN]  # each shard's watermark; never changed in place
         self._least, self._issued = UNKNOWN, 0.0  # of those; every stream asks for these often
+        self._unlooked: list[Watermark] = []  # those that tell of overdue second looks
         self._sealed: dict[int, list[Ring]] = {}  # by generation, until their ticks are old
         self._before: dict[tuple[int, int], int] = {}  # last ticks of shards sealed as it began
         self._began, self._tick_s = self.now(), node.newest_layout.tick_s
@@ -223,7 +224,7 @@ class Feed:
     ) -> Heard:
         """In its region, or with None anywhere. A stream gives what it has `sent` of each shard,
         and for how long that will yet be on its way."""
-        sent = [self._least] if sent is None or sent is self.newest else sent
+        sent = [self._least, *self._unlooked] if sent is None or sent is self.newest else sent
         own = self._node.registry.all_operators.get(operator) if operator else None
         place = self._places.of(own) if own else EVERYWHERE
         through, delayed, partial, unlooked = heard(sent, place, self.now() + late_s)
@@ -335,6 +336,7 @@ class Feed:
     def _sum_up(self) -> None:
         self.newest = [ring.watermark for ring in self.rings]
         self._least, self._issued = least(self.newest), max(each.issued for each in self.newest)
+        self._unlooked = [each for each in self.newest if each.unlooked]
 
 
 def _own(part: Part, operator: str) -> Outcome:
