@@ -1,5 +1,7 @@
 # A second look at backlogs
 
+How a look chooses its traffic, bounds its memory and hands in its findings [has changed since](cheaper-looks.md).
+
 ## The problem
 
 A message that came after its place in the order had passed was weighed by a detector of its own:
@@ -190,9 +192,9 @@ That left one, so the benchmark counts 178, where it had counted 179. `spoofed_f
 | --- | --- |
 | An aircraft is owed a look | Two of its hearers were over 2.5 s late at once, and for over 1.25 s of that it had no verdict that was `suspect`, or `clean` to 2 km, and no message that a crowd heard: twelve prompt receivers with counters. They need usable clocks too, if two late hearers have them or an earlier crowd had. |
 | The look begins | 4 s after its last late copy, or 30 s after its first. It waits up to 10 s for other aircraft, so that one look serves a whole stall. |
-| It covers | Up to 150 s, and the 30 s before, from which it learns clocks. It reads the aircraft that are owed it, and 24 others for each of their ten best hearers. |
-| It runs | In the active learner's process, at low priority, and [gives way](right-of-way.md) to late scorers. `score` takes its own. |
-| It ends | The shard commits what was found. Until then the look stays owed, so after a failure it is taken again. |
+| It covers | Up to 150 s, and the 30 s before, from which it learns clocks. It reads all that was heard by the 16 best hearers of each aircraft that is owed it. |
+| It runs | In the learners' processes, at low priority, and [gives way](right-of-way.md) to late scorers. `score` takes its own. |
+| It ends | The shard commits what was found, a batch at a time. Until then the look stays owed, so after a failure it is taken again. |
 
 A look also leaves out a copy that no live verdict on its bytes is as recent as, since a connection that was behind from its first frame dates copies too late. `score` reaches back at most 20 million receptions.
 Looks are taken one at a time, beside one of a span that is over half an hour old. After an outage of 60 s at a third of peak, with live traffic put first, two took 30 and 43 s, and the main one began 68 s after the repair.
@@ -220,4 +222,4 @@ A look misses a spoof that:
 - leaps along its own path, as a paused counter would make an honest flight do
 - replays old frames, as a slow feed would
 - adjoins an incident that has closed, which [is not widened](hidden-episodes.md#what-is-left)
-- was sent over a day before it came, or has waited a day for its look.
+- was sent over two days before its look.

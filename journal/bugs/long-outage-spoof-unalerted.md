@@ -1,6 +1,6 @@
 # A spoof that waited out a long outage was recorded, and never alerted
 
-**Open** for outages of over a day. Found by an independent test of losses. The lines of 24 feeders were down for 11 minutes, and none of 8 gross spoofs in their spools was alerted.
+**Open** for outages of over two days, of which `status` tells. Found by an independent test of losses. The lines of 24 feeders were down for 11 minutes, and none of 8 gross spoofs in their spools was alerted.
 
 **Cause.** A look was owed only for the ten minutes of history that the engine keeps, though it reads the record and needs none of that.
 It also lapsed after ten minutes, and its findings were dropped once their aircraft had lost its slot.
@@ -12,7 +12,8 @@ It also lapsed after ten minutes, and its findings were dropped once their aircr
 **Second fix.** Each look of 150 s read everything that was recorded since, so the work grew with the square of an outage. Now the first notes when each entry's copies were sent, and the others skip what they do not need.
 A look is owed for the last day, and [waits a day](second-looks-lapse.md). No cluster has sat out so long an outage: it is staged.
 
-**What is left.** A copy that nothing dates may belong to any look, so its entry is never skipped. `score` still keeps only 20 million receptions.
-Nothing tells operators of a span that got no look.
+**Third fix.** The two days are now one limit, counted from the sending, so an outage may use nearly all of it. A span that is older is an alarm for a day, with its times.
 
-Tests: tests/core/engine/test_looks_owed.py. The outage of 25 hours is expected to fail.
+**What is left.** With no limit, each `replay` would read the alert log to its end, and the engine would keep every closed incident's times. A copy that nothing dates may belong to any look, so its entry is never skipped. `score` still keeps only 20 million receptions.
+
+Tests: tests/core/engine/test_looks_owed.py. The outage of 50 hours is expected to fail.

@@ -1,6 +1,6 @@
-# A second look that waits for a day is never taken
+# A second look that waited for a day was dropped in silence
 
-**Open.** Found by a review of the limits that the manual admitted. After a stall of most of a very large network, one process cannot take all the looks in time, and a spoof in that backlog gets no alert.
+Found by a review of the limits that the manual admitted. After a stall of most of a very large network, one process could not take all the looks in time, and a spoof in that backlog got no alert.
 
 **Tried.** The wait went from ten minutes to thirty with [long outages](long-outage-spoof-unalerted.md), and [looks got three times cheaper](../second-look.md#in-a-large-network).
 
@@ -14,6 +14,8 @@ The retention remembers what it has read of the alert log. So a look now waits a
 
 Since then [a hub's look is eight times cheaper](../second-look.md#at-a-hub).
 
-**What is left.** With no limit, each `replay` would read the alert log to its end. That needs a stored index of late findings. Sharing the looks among machines is untried.
+**Second fix.** Looks are [several times cheaper, and shared](../cheaper-looks.md). One that is 45 s overdue shows in the alert streams and in `status`. It stays owed until its messages are two days old, and is then an alarm for a day.
+[That limit](long-outage-spoof-unalerted.md) remains.
 
-**Tests.** `test_a_slow_look_still_alerts_an_aircraft_that_has_gone` in tests/core/engine/test_looks_owed.py, whose case of 25 hours is expected to fail. tests/live/scoring/test_second_looks.py has the lanes.
+**Tests.** In tests/core/engine/test_looks_owed.py, `test_a_slow_look_still_alerts_an_aircraft_that_has_gone`, whose case of 25 hours had been expected to fail, and `test_a_look_that_nobody_takes_is_told_as_overdue_there_and_then_as_missed`.
+tests/live/scoring/test_second_looks.py has the lanes, the sharing and the alarm.
