@@ -148,6 +148,16 @@ def test_one_pass_informs_the_cells_above_and_below():
     assert sight[12, 5] < 0.3 < unknown[5]
 
 
+@pytest.mark.parametrize("passes", [(80, 80), (10_000, 0), (0, 10_000), (9000, 40)])
+def test_a_cell_with_very_many_passes_leaves_other_receivers_as_they_were(passes):
+    heard, missed = np.zeros((2, 2, grid.SECTORS, grid.BANDS), np.float32)
+    unknown = chance_of_sight(heard, missed)[1]
+    heard[0, 3, 4], missed[0, 3, 4] = passes
+    sight = chance_of_sight(heard, missed)
+    assert sight[0, 3, 4] == pytest.approx(passes[0] / sum(passes), abs=0.03)
+    assert sight[1] == pytest.approx(unknown, abs=0.01)
+
+
 def test_a_receiver_with_no_traffic_is_expected_to_be_like_the_rest():
     truth = np.where(grid.ring_ranges_km() < 150, 0.9, 0.02).astype(np.float32)
     offered = np.full((400, grid.RINGS), 10, np.float32)

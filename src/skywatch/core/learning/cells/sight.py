@@ -24,6 +24,7 @@ _BY_ROLE: Final = np.array(  # chances of those three, below, on and above the s
 _SKYLINES: Final = np.array([4, 20, 20, 15, 12, 9, 7, 5, 3, 2, 1, 1, 1], np.float32) / 100
 _ROLE: Final = np.sign(np.arange(BANDS) - np.arange(BANDS + 1)[:, None]) + 1  # by skyline and band
 _HAS_ROLE: Final = np.stack([role == _ROLE for role in range(3)], axis=1).astype(np.float32)
+_LEAST_LOG: Final = -60.0
 _BLOCK: Final = 128  # receivers, whose cells' states stay in the cache
 
 
@@ -49,7 +50,9 @@ def _weigh(heard: Array, missed: Array) -> tuple[Array, Array, Array]:
     """Each cell's passes, and their chance in each of its states and each of its roles."""
     # NumPy is several times faster with the short axis first.
     passes = np.array([heard.T, missed.T])
-    states = np.exp(np.tensordot(np.log([_CHANCE, _MISS]).T, passes, 1))
+    logs = np.tensordot(np.log([_CHANCE, _MISS]).T, passes, 1)
+    # Only the ratios between a cell's states count, and after many passes all would round to 0.
+    states = np.exp(logs - np.minimum(logs.max(axis=0) - _LEAST_LOG, 0))
     return passes, states, np.tensordot(_BY_ROLE, states, 1)
 
 
