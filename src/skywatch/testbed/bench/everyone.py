@@ -21,9 +21,9 @@ def check_everyone(plan: Plan, *, is_whole: bool) -> Figures:
         heard[: len(part)] |= part
     if (ran_s := plan.end - plan.start) < plan.scenario.duration_s:
         heard &= messages["second"] < ran_s - DRAIN_S
-    owed = np.setdiff1d(messages["key"][heard], plan.read("unsent")["key"])
-    missing, spare = miscounted(messages["key"], owed, verdicts)
-    doubted = np.isin(messages["key"], np.append(missing, spare))
+    missing, spare = miscounted(messages["key"], messages["key"][heard], verdicts)
+    missing = np.setdiff1d(missing, plan.read("unsent")["key"])
+    doubted = _among(messages["key"], np.union1d(missing, spare))
     doubts = {name: column[doubted] for name, column in messages.items()}
     plan.write("miscounted", 0, pa.table(doubts | {"is_spare": np.isin(doubts["key"], spare)}))
     numbered = verdicts["seq"] != LATE
@@ -40,15 +40,22 @@ def miscounted(sent: Array, owed: Array, verdicts: Columns) -> tuple[Array, Arra
 
     One verdict comes to many operators, each time with the same `seq` and `issued`.
     """
-    order = np.lexsort([verdicts[name] for name in ("seq", "issued", "key")])
-    is_new = np.arange(len(order)) == 0
-    for name in "seq", "issued", "key":
-        is_new[1:] |= np.diff(verdicts[name][order]) != 0
-    judged, counts = np.unique(verdicts["key"][order[is_new]], return_counts=True)
-    again, sent = judged[counts > 1], np.sort(sent)
+    order = verdicts["key"].argsort()
+    keys = verdicts["key"][order]
+    differs = np.diff(verdicts["seq"][order]) != 0
+    differs |= np.diff(verdicts["issued"][order]) != 0
+    rows = order[_among(keys, np.unique(keys[1:][differs & (np.diff(keys) == 0)]))]
+    distinct = np.unique(np.rec.fromarrays([verdicts[n][rows] for n in ("key", "seq", "issued")]))
+    (again, counts), sent = np.unique(distinct["f0"], return_counts=True), np.sort(sent)
     sendings = sent.searchsorted(again, "right") - sent.searchsorted(again)
-    spare = again[counts[counts > 1] > np.maximum(sendings, 1)]  # a feeder may invent bytes
-    return np.setdiff1d(owed, judged, assume_unique=True), spare
+    spare = again[counts > np.maximum(sendings, 1)]  # a feeder may invent bytes
+    owed = np.sort(owed)
+    return np.unique(owed[~_among(owed, keys)]), spare
+
+
+def _among(keys: Array, known: Array) -> Array:
+    """`known` is sorted. With millions of keys this is many times quicker than `np.isin`."""
+    return np.asarray(known.searchsorted(keys, "right") > known.searchsorted(keys))
 
 
 def steps(streams: Array, numbers: Array) -> Array:
