@@ -6,7 +6,6 @@
 
 **Fix.** A writer's heartbeat now keeps its place in line. One that has died loses it after the same 1.4 s as any standby, so a double failure costs no more than before. A takeover also logs its cause.
 
-**A wrong guess.** I thought that standbys relieved writers whose ticks were only heavy, as with a backlog. In simulated time, with the engine half of a writer's work, none did, so that rule stays.
-The late shards were on the four machines with under 18% of their time idle.
+The takeovers themselves were [another bug](shards-swap-writers.md). My first test of that passed without a fix, since its ticks were too short.
 
 **Test.** `test_a_duty_that_moves_between_the_first_two_wakes_no_reserve` in tests/live/scoring/test_reserve.py.

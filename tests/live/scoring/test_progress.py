@@ -1,10 +1,13 @@
 """Nothing that an input or a side job does keeps a shard from committing."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from skywatch.live.scoring import scorer, training
+from skywatch.live.scoring import state as state_module
+from skywatch.live.scoring.standby import Standby
 from skywatch.live.scoring.state import ShardState
 from skywatch.live.scoring.stragglers import Stragglers
 from skywatch.testbed.simulator.simulation import START
@@ -68,3 +71,55 @@ def test_an_error_in_a_side_job_costs_no_tick(job, monkeypatch):
     assert cluster.ticks()[-1].progress.now > START + 14
     assert longest_pause_s(cluster.ticks(), 5) < 0.5
     assert len(cluster.warnings) == 1
+
+
+def weight():
+    """It grows from 10 s to 20, and ends at 35."""
+    return min(max(now() - 10, 0) / 10, 1) * (now() < 35)
+
+
+def with_heavy_ticks(monkeypatch, seed, engine_s, rest_s):
+    """`rest_s` is what only a writer pays, by its epoch's place.
+
+    Returns how many writers and loads of a checkpoint there were.
+    """
+    decide, load, epochs, loads = ShardState.decide, Standby._load, [], []
+
+    async def run_heavily(work, *arguments):
+        await asyncio.sleep(engine_s * weight() * (work.__name__ in ("_run", "work")))
+        return await asyncio.to_thread(work, *arguments)
+
+    async def decide_heavily(state, writer, *more):
+        state.dirty = True
+        epochs.extend({writer.epoch} - {*epochs})
+        await asyncio.sleep(rest_s(epochs.index(writer.epoch)) * weight())
+        return await decide(state, writer, *more)
+
+    async def load_counted(standby, **how):
+        loads.extend([now()] * (now() > 10))
+        return await load(standby, **how)
+
+    async def scenario(world):
+        await (cluster := Cluster(world, 1)).settle()
+        return cluster
+
+    slowed = SimpleNamespace(to_thread=run_heavily, get_running_loop=asyncio.get_running_loop)
+    monkeypatch.setattr(state_module, "asyncio", slowed)
+    monkeypatch.setattr(ShardState, "decide", decide_heavily)
+    monkeypatch.setattr(Standby, "_load", load_counted)
+    check_promises(simulate(scenario, seed))
+    return len(epochs), len(loads)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_ticks_that_are_heavy_for_every_scorer_move_no_duty(seed, monkeypatch):
+    """Its standby is idle for over a second at a time, but would do no better."""
+    assert with_heavy_ticks(monkeypatch, seed, 1.0, lambda _: 1.6) == (1, 0)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_writer_with_long_ticks_is_relieved_between_two(seed, monkeypatch):
+    writers, loads = with_heavy_ticks(
+        monkeypatch, seed, 0.1, lambda place: 2.9 * (not place and now() > 20)
+    )
+    assert writers > 1 and not loads

@@ -5,6 +5,7 @@ between two ticks, and goes straight on as the standby.
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Final
 
@@ -12,6 +13,7 @@ from skywatch.cluster.logs import Shard
 from skywatch.storage.log import Bus, Inbox
 
 _ANSWER_S: Final = 1.0
+_MOST_WARNINGS: Final = 4
 _STOPPED_S: Final = 1.5  # after which a writer that has not been deposed carries on
 
 
@@ -19,11 +21,15 @@ def subject(shard: Shard) -> str:
     return f"handover.{shard.log}"
 
 
-async def warn_writer(bus: Bus, shard: Shard) -> None:
-    """Cancelling this takes the warning back."""
+async def warn_writer(bus: Bus, shard: Shard, is_ticking: Callable[[], bool]) -> None:
+    """Asks again while the writer is only slow to end its tick. Cancelling takes it back."""
     try:
-        with suppress(TimeoutError):
-            await bus.request(subject(shard), b"", _ANSWER_S)
+        for _ in range(_MOST_WARNINGS):
+            with suppress(TimeoutError):
+                await bus.request(subject(shard), b"", _ANSWER_S)
+                return
+            if not is_ticking():
+                return
     except asyncio.CancelledError:
         await bus.publish(subject(shard), b"")
         raise

@@ -169,7 +169,7 @@ class Standby:
         while last and not (self.diverged or self._is_near(last)):
             await asyncio.sleep(_POLL_S)
         if self.duty.rival_last is not None:
-            await warn_writer(self._node.store.bus, self._shard)
+            await warn_writer(self._node.store.bus, self._shard, self.duty.is_relieving)
 
     def _is_caught_up(self) -> bool:
         return self._is_near(self.duty.rival_last or 0)
@@ -184,7 +184,7 @@ class Standby:
         return not (self.state and last and self.state.number < last - FEWEST_TICKS)
 
     def _outpaces_writer(self) -> bool:
-        """Whether it is left idle by a writer that has a backlog, and is not gaining on it."""
+        """Whether a writer is not gaining on its backlog, and this would be twice as quick."""
         looked_at, self._looked_at = self._looked_at, self._node.now()
         if self._looked_at - looked_at > _PAUSED_S:
             # This process was paused. If the writer was too, its backlog does not show it slow.
@@ -192,7 +192,7 @@ class Standby:
         if (state := self.state) is None or self._losing_ticks < _LOSING_TICKS:
             return False
         idle = not state.dirty and state.number >= (self.duty.rival_last or 0)
-        return idle and state.inputs.pacer.ready_s > OUTPACING_S and not self._is_crowded()
+        return idle and state.inputs.pacer.ready_s > OUTPACING_S and not self._effort.is_strained
 
     async def _verify_entries(self) -> None:
         """Returns once it has had to load a checkpoint, or that was the quicker way to catch up.

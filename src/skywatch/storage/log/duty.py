@@ -166,6 +166,10 @@ class Duty:
             was_mute = now < self._mute_at + SILENT_BEATS * self._beat_s
             self._grace.note_deposed(writer.last, working_s, was_mute=was_mute)
 
+    def is_relieving(self) -> bool:
+        """Whether the writer is heard, and on a sound machine, and yet is slower than this node."""
+        return self._cause() == "outpaced"
+
     def _cause(self) -> str:
         if not self._rival or self._silent >= RANK_BEATS:
             return "stalled" if self._rival and self._rival.stalled else "silent"
