@@ -18,8 +18,8 @@ def test_a_callsign_is_in_the_fleet_that_it_is_shown_to_be_in(sent):
 
 def test_a_revision_and_a_lost_keep_the_callsign_that_their_verdict_had():
     """So a fleet of callsigns is sent them, and no other is."""
-    stage = Stage().fly(0, 10).identify(3, "FIN1", range(4)).fly(10, 11, by=[0])
-    stage.fly(10, 11, by=range(1, 8), late_s=1.9).identify(11.8, "DLH2", range(8))
+    stage = Stage().fly(0, 10).identify(3, "FIN1", range(4)).fly(10, 10.5, by=[0])
+    stage.fly(10, 10.5, by=range(1, 8), late_s=2.5).identify(12.3, "DLH2", range(8))
     verdicts = stage.run()
     assert {each["callsign"] for each in verdicts if each["revision"]} == {"FIN1"}
     (lost,) = (row for each in stage.outcomes for row in each.lost)
