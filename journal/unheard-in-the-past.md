@@ -12,10 +12,10 @@ the operator's gaps, and the *runs* in which the dispatcher's steps came on time
 | Go by the counts of flights | A small region has none in most half minutes, and the hourly ones go after 31 days. |
 | Read the shards' ticks | They are trimmed and thinned, and a month has millions. |
 
-**What failed.** We first took any 25 s without a step for a stop. On real processes a stop and a start took about 20 s, and was not listed. A step is due every 15 s, so now any wait of over 17 s must be
-filled with ticks, as it is in a failover. In the same run, two steps that an idle cluster saved together passed for a run. One must now last 5 s.
+**What failed.** We first took any 25 s without a step for a stop. On real processes a stop and a start took about 20 s, and was not listed. A step is due every 15 s, so we had any wait of over 17 s be
+filled with ticks, as it is in a failover. The next restart was quicker still, so now the wait for a new writer's first step must be too. In the first run, two steps that an idle cluster saved together passed for a run. One must now last 5 s.
 
-**On real processes,** with 30 receivers, before those two changes:
+**On real processes,** with 30 receivers, before those changes:
 
 | what was done | when, in s | listed |
 | --- | --- | --- |
@@ -30,7 +30,7 @@ Leaving them out would have raised the share of affected ones, and called a rim 
 
 **What it still misses.**
 
-- A stop of under 17 s.
+- A stop of under 5 s, and a freeze of under 17 s.
 - A gap lapses after an hour. A district that stays dead is then ordinary blind airspace, which only the two maps show. A fleet has no gaps.
 - What feeders spooled through a stop is judged afterwards, but its time stays listed.
 - `POST /v1/route` goes by the coverage map, which waits for feeders to redial. It stayed `clear` for 12 and 16 s in those two silences, since the status does not call the silence of most of the network a delay.

@@ -155,9 +155,10 @@ def test_every_stop_and_silence_is_listed_and_no_other_time(seed, tmp_path):
             assert lacking_s == pytest.approx(0 if is_hearing else asked.until - asked.since)
 
 
-@pytest.mark.parametrize(("ticks", "is_listed"), [(30, True), (185, False)])
+@pytest.mark.parametrize(("ticks", "is_listed"), [(30, True), (115, False)])
 def test_a_quick_restart_is_listed_and_a_failover_as_long_is_not(ticks, is_listed):
-    times = {100.0: 0, 115.0: 150, 134.0: 150 + ticks, 149.0: 300 + ticks}
+    times = {100.0: 0, 115.0: 150, 127.0: 150 + ticks, 142.0: 300 + ticks}
     steps = (Step(at, Position(0, [number]), [], {}, None) for at, number in times.items())
-    (tables := AlertTables("")).add([Entry(n, encode_step(it), 0) for n, it in enumerate(steps, 1)])
-    assert unheard(tables, None, Window(100.0), 150.0) == [Unheard(115.0, 134.0)] * is_listed
+    tables = AlertTables("")
+    tables.add([Entry(n, encode_step(it), n // 3) for n, it in enumerate(steps, 1)])
+    assert unheard(tables, None, Window(100.0), 150.0) == [Unheard(115.0, 127.0)] * is_listed

@@ -65,8 +65,8 @@ CREATE TABLE IF NOT EXISTS footprints# (event PRIMARY KEY, footprint, crc);
 CREATE TABLE IF NOT EXISTS gaps# (
     operator, gap, issued, notice, crc, PRIMARY KEY (operator, gap, issued)
 ) WITHOUT ROWID;
--- The unbroken times in which messages were being judged, and the shards' position at the end.
-CREATE TABLE IF NOT EXISTS runs# (since PRIMARY KEY, until, position, crc) WITHOUT ROWID;
+-- The unbroken times in which messages were being judged.
+CREATE TABLE IF NOT EXISTS runs# (since PRIMARY KEY, until, run, crc) WITHOUT ROWID;
 """
 _ENDLESS = 34  # the size of a span that goes on: longer than all Unix time
 _STEP_DUE_S = POSITION_STEP_S + 2.0
@@ -83,7 +83,6 @@ _event = msgspec.msgpack.Decoder(AreaEvent).decode
 _flight = msgspec.msgpack.Decoder(Flight).decode
 _footprint = msgspec.msgpack.Decoder(Footprint).decode
 _spell = msgspec.msgpack.Decoder(Spell).decode
-_position = msgspec.msgpack.Decoder(Position).decode
 _gap = msgspec.msgpack.Decoder(Gap).decode
 
 
@@ -96,18 +95,19 @@ class _Row(NamedTuple):
 class _Run(NamedTuple):
     since: float
     until: float
-    position: Position
+    position: Position  # at its last step
+    epoch: int  # of that step's writer
 
-    def goes_on_to(self, step: Step[Any]) -> bool:
-        """A cluster that hears nothing has hardly any ticks, and one that is stopped saves no step.
+    def goes_on_to(self, step: Step[Any], epoch: int) -> bool:
+        """A cluster that hears nothing has hardly any ticks, and one that is stopped has none.
 
-        Nor is one saved during a short failover, but then no tick is missing.
+        A restart and a failover both bring a new writer, but after a failover no tick is missing.
         """
         before, after = self.position, step.position
         ticks = max(map(int.__sub__, after.numbers, before.numbers), default=0)
         ticks = ticks if before.generation == after.generation else max(after.numbers)
         waited_s = step.time - self.until
-        each_s = _TICK_DUE_S if waited_s <= _STEP_DUE_S else TICK_S
+        each_s = _TICK_DUE_S if waited_s <= _STEP_DUE_S and epoch == self.epoch else TICK_S
         return waited_s <= min(_TICK_DUE_S + ticks * each_s, 2 * _STEP_DUE_S)
 
 
@@ -122,11 +122,11 @@ class AlertTables(CheckedTables):
     def add(self, entries: Sequence[Entry]) -> None:
         with self._db:
             run = self._last_run()
-            for step in (decode_step(entry.data) for entry in entries):
-                if run and not run.goes_on_to(step):
+            for step, epoch in ((decode_step(entry.data), entry.epoch) for entry in entries):
+                if run and not run.goes_on_to(step, epoch):
                     self._end_run(run)
                     run = None
-                run = _Run(run.since if run else step.time, step.time, step.position)
+                run = _Run(run.since if run else step.time, step.time, step.position, epoch)
                 for delivery in step.deliveries:
                     self._add_alert(delivery, step.time)
                 for spell in spells_in(step):
@@ -138,7 +138,7 @@ class AlertTables(CheckedTables):
                 for told in step.gaps:
                     self._add_gap(told)
             assert run
-            self._replace("runs#", "since", *run[:2], _encode(run.position))
+            self._replace("runs#", "since", *run[:2], _encode(run))
             self._end_lapsed_spells(step.watched_until)
             while self._changed_hours:
                 self._replace("digests#", "hour", self._changed_hours.pop(), None)
@@ -272,11 +272,11 @@ class AlertTables(CheckedTables):
 
     def _last_run(self) -> _Run | None:
         row = self._find("runs# ORDER BY since DESC LIMIT 1")
-        return _Run(row[0], row[1], _position(row[2])) if row else None
+        return msgspec.msgpack.decode(row[2], type=_Run) if row else None
 
     def _end_run(self, run: _Run) -> None:
         if run.until - run.since > _TICK_DUE_S:
-            self._replace("runs#", "since", *run[:2], _encode(run.position))
+            self._replace("runs#", "since", *run[:2], _encode(run))
         else:  # an idle cluster would add one with each step
             self._delete("runs#", "since", run.since)
 
