@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from skywatch.base.records import join
+from skywatch.cluster.registry import Registry
 from skywatch.core.engine.judging.fingerprint.crowd import crowd_of
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.learning.auditions import Finding, hear
@@ -110,7 +111,7 @@ def test_a_height_in_feet_is_told_on_probation_and_after_it():
     newcomers, is_wrong = np.arange(0, len(ids), 3), np.arange(len(ids)) % 4 == 0
     pipeline = Pipeline(model_of((ids, lat, lon, alt_m + 3000 * is_wrong), newcomers))
     judged(pipeline, (second.frames for second in simulation))
-    node = SimpleNamespace(now=lambda: START + 150)
+    node = SimpleNamespace(now=lambda: START + 150, registry=Registry())
     desk = Desk(Pool(node, lambda: None), pipeline._calibrator.auditions, lambda: pipeline.model)
     heights_m = np.array([desk._dossier(row).height_m for row in range(len(ids))], float)
     told = np.flatnonzero(np.isfinite(heights_m))
