@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import random
 import weakref
 from functools import partial
@@ -164,6 +165,28 @@ def test_a_stream_that_gains_slowly_holds_up_no_quick_one(write_s, monkeypatch):
             assert await slow < TICKS * LAYOUT.tick_s, "it must gain on the present"
 
     simulate(scenario, seed=0)
+
+
+def test_a_stream_that_stalls_once_joins_the_others_again(fetched):
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            fetched.clear()
+            paces = lambda: 0.1, partial(next, iter([0.1, 0.1, 4]), 0.02)
+            await asyncio.gather(*(catch_up(gateway, "west", each) for each in paces))
+
+    simulate(scenario, seed=0)
+    assert len(fetched) < 1.6 * TICKS * SHARDS
+
+
+def test_the_first_status_tells_about_how_far_behind_a_stream_is():
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            place = Place(LAYOUT, Position(0, [TICKS - 200] * SHARDS))
+            (status,) = VerdictStream(gateway.feed, "west", place).poll(0.0)
+            return json.loads(status.partition(b"data: ")[2])
+
+    status = simulate(scenario, seed=0)
+    assert status["delayed"] and status["lag_s"] == pytest.approx(200 * LAYOUT.tick_s)
 
 
 def test_a_short_backlog_does_not_wait_for_a_long_one():

@@ -9,10 +9,11 @@ of a much larger operator or a much slower client. Convoys are read side by side
 import asyncio
 import math
 import weakref
-from collections import Counter
+from bisect import bisect_left
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, NamedTuple
 
 from skywatch.cluster.registry import Registry
 from skywatch.core.intake.records import TICK_S
@@ -25,7 +26,7 @@ from skywatch.storage.log.reader import Ration
 
 NEAR_TICKS: Final = 2 * READ_TICKS
 """A stream waits for one that is up to this far behind it, if it has as far to go itself."""
-PACES: Final = (8.0, 2.0, math.inf)
+PACES: Final = (8.0, 2.0)
 """By grade: a stream is waited for while it takes ticks this many times as fast as they came."""
 SPARE_S: Final = 2.0  # that it may lose at a time
 HELD_BYTES: Final = 48 << 20
@@ -42,16 +43,27 @@ class Rider:
     Its clock runs only while it waits for its client. Or a busy gateway would find them all slow.
     """
 
-    def __init__(self, operator: str) -> None:
-        self.operator, self.grade = operator, 0
+    def __init__(self, operator: str, shards: int = 1) -> None:
+        self.operator, self._shards = operator, shards
         self._time, self._waited_s = asyncio.get_running_loop().time, 0.0
         self._since: float | None = None
-
-    def clock(self) -> float:
-        return self._waited_s + (0.0 if self._since is None else self._time() - self._since)
+        self._dues = [SPARE_S] * len(PACES)  # by its clock; one that makes up for it rises again
 
     def set_waiting(self, is_waiting: bool) -> None:
-        self._waited_s, self._since = self.clock(), self._time() if is_waiting else None
+        self._waited_s, self._since = self._clock(), self._time() if is_waiting else None
+
+    def allow_for(self, ticks_s: float) -> None:
+        """It has been given one shard's ticks of so many seconds."""
+        for grade, pace in enumerate(PACES):
+            due = self._dues[grade] + ticks_s / pace / self._shards
+            self._dues[grade] = min(due, self._clock() + SPARE_S + ticks_s / pace)
+
+    def grade(self) -> int:
+        """How many of the `PACES` it does not keep."""
+        return bisect_left(self._dues, self._clock())
+
+    def _clock(self) -> float:
+        return self._waited_s + (0.0 if self._since is None else self._time() - self._since)
 
 
 @dataclass(eq=False)
@@ -67,11 +79,14 @@ class Load:
 class _Want:
     rider: Rider
     after: int
-    grade: int
-    spare_s: float
-    starts: float = 0.0  # no read before this, by the event loop's clock
+    starts: float  # no read before this, by the event loop's clock
     read: asyncio.Task[None] | None = None  # that is to serve it
-    due: float = 0.0  # once it has been served: when, by its clock, it should ask again
+
+
+class _Spot(NamedTuple):
+    after: int
+    is_large: bool
+    grade: int
 
 
 class Backlog:
@@ -90,7 +105,7 @@ class Backlog:
         self._held = weakref.WeakKeyDictionary[Load, int]()  # with their bytes; the oldest first
         self.end = math.inf  # the shard's last entry, if the feed has seen it
         self._waiting: dict[asyncio.Future[Load], _Want] = {}
-        self._expected: dict[Rider, _Want] = {}
+        self._expected: dict[Rider, int] = {}  # to ask for what follows that entry
         self._reading: dict[asyncio.Task[None], _Want] = {}  # with the rearmost that each serves
         self._large: set[str] = set()  # operators
         self._serving: asyncio.TimerHandle | None = None
@@ -101,16 +116,11 @@ class Backlog:
 
         The rider is expected to ask again, until it is excused.
         """
-        spare_s = SPARE_S
-        if (last := self._expected.pop(rider, None)) and last.grade == rider.grade:
-            if (left_s := last.due - rider.clock()) >= 0:
-                spare_s = min(left_s, SPARE_S)
-            elif rider.grade + 1 < len(PACES):
-                rider.grade += 1
         loop, behind_s = asyncio.get_running_loop(), (self.end - after) * self._tick_s
-        company_s = 0.0 if last else min(_COMPANY_SHARE * behind_s, _COMPANY_S)
+        company_s = min(_COMPANY_SHARE * behind_s, _COMPANY_S) * (rider not in self._expected)
+        self.excuse(rider)
         wanted: asyncio.Future[Load] = loop.create_future()
-        self._waiting[wanted] = _Want(rider, after, rider.grade, spare_s, loop.time() + company_s)
+        self._waiting[wanted] = _Want(rider, after, loop.time() + company_s)
         wanted.add_done_callback(self._leave)
         self._serve_within(_GATHER_S)
         return wanted
@@ -154,28 +164,27 @@ class Backlog:
 
     def _next_convoy(self) -> list[_Want]:
         """The rearmost that waits for no other, and those that would wait for it."""
-        free = [want for wanted, want in self._waiting.items() if not (want.read or wanted.done())]
-        free.sort(key=lambda want: want.after)
-        now = asyncio.get_running_loop().time()
-        coming = (
-            want
-            for rider, want in self._expected.items()
-            if PACES[rider.grade] < math.inf and rider.clock() < want.due
-        )
-        awaited = {(self._kind(w), w.after) for w in (*coming, *self._reading.values())}
-        ready = {(self._kind(w), w.after): w for w in free if w.starts <= now}
-        for first in ready.values():
-            if not any(self._waits_for(first, *each) for each in awaited):
-                rear = next(w for w in free if self._waits_for(first, self._kind(w), w.after))
-                return [w for w in free if self._waits_for(w, self._kind(rear), rear.after)]
+        free = defaultdict[_Spot, list[_Want]](list)
+        for wanted, want in self._waiting.items():
+            if not (want.read or wanted.done()):
+                free[self._spot(want.rider, want.after)].append(want)
+        coming = {self._spot(*each) for each in self._expected.items()}
+        awaited = {spot for spot in coming if spot.grade < len(PACES)}
+        awaited |= {self._spot(want.rider, want.after) for want in self._reading.values()}
+        spots, now = sorted(free), asyncio.get_running_loop().time()
+        for first in spots:
+            is_ready = any(want.starts <= now for want in free[first])
+            if is_ready and not any(self._waits_for(first, other) for other in awaited):
+                rear = next(spot for spot in spots if self._waits_for(first, spot))
+                return [w for spot in spots if self._waits_for(spot, rear) for w in free[spot]]
         return []
 
-    def _kind(self, want: _Want) -> tuple[bool, int]:
-        return want.rider.operator in self._large, want.rider.grade
+    def _spot(self, rider: Rider, after: int) -> _Spot:
+        return _Spot(after, rider.operator in self._large, rider.grade())
 
-    def _waits_for(self, want: _Want, kind: tuple[bool, int], after: int) -> bool:
-        near = min(max(self.end - want.after, 0), NEAR_TICKS)
-        return want.after - near <= after <= want.after and self._kind(want) == kind
+    def _waits_for(self, own: _Spot, other: _Spot) -> bool:
+        near = min(max(self.end - own.after, 0), NEAR_TICKS)
+        return own.after - near <= other.after <= own.after and own[1:] == other[1:]
 
     async def _read(self, convoy: list[_Want]) -> None:
         """An operator's rearmost stream counts. Any stream that the page suits is served."""
@@ -193,9 +202,8 @@ class Backlog:
             is_covered = query.operators.get(rider.operator, math.inf) <= want.after <= load.last
             if is_covered and not wanted.done():
                 wanted.set_result(load)
-                allowed_s = (load.last - query.after) * self._tick_s / PACES[rider.grade]
-                due = rider.clock() + want.spare_s + allowed_s
-                self._expected[rider] = _Want(rider, load.last, rider.grade, 0.0, due=due)
+                rider.allow_for((load.last - query.after) * self._tick_s)
+                self._expected[rider] = load.last
 
     def _end_read(self, read: asyncio.Task[None]) -> None:
         after, error = self._reading.pop(read).after, not read.cancelled() and read.exception()

@@ -186,6 +186,12 @@ class Feed:
             for ring, number in zip(self.rings, place.numbers, strict=True)
         ]
 
+    def ticks_after_s(self, place: Place) -> float:
+        """About how far behind it is, or 0 if that cannot be told."""
+        rings = self.rings if place.generation == self.generation else []
+        pairs = zip(rings, place.numbers, strict=False)
+        return self._tick_s * max([0, *(ring.last - number for ring, number in pairs)])
+
     def round_after(self, operator: str, generation: int, shard: int, number: int) -> int | None:
         """The round with the operator's rows that follow that entry, if one is still here."""
         for at, each in self.rounds.items():

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from itertools import filterfalse
 from typing import ClassVar
 
 import msgspec
@@ -27,7 +28,7 @@ class VerdictStream:
     def __init__(self, feed: Feed, operator: str, place: Place) -> None:
         self._feed, self._operator, self.place = feed, operator, place
         self._watermarks = feed.watermarks(place)  # of what has been sent; never changed in place
-        self._opened = feed.now()
+        self._guessed = feed.now() - feed.ticks_after_s(place)  # until it has them all
         self._status_due, self._delayed = -math.inf, False
         self._warning = b""  # the last status, if that said `delayed`
         self._behind_s = 0.0
@@ -114,9 +115,8 @@ class VerdictStream:
 
     def _take_loads(self) -> None:
         """One that follows a load that was dropped is of no use."""
-        for shard in [
-            s for s, each in self._wanted.items() if each.done() and s not in self._loads
-        ]:
+        come = [shard for shard, wanted in self._wanted.items() if wanted.done()]
+        for shard in filterfalse(self._loads.__contains__, come):
             load = self._wanted.pop(shard).result()
             if load.sheet and load.sheet.covers(self._operator, shard, self.place.numbers[shard]):
                 self._loads[shard] = load
@@ -158,7 +158,7 @@ class VerdictStream:
             self._rider = None
 
     def _ask(self, shard: int, after: int) -> None:
-        self._rider = self._rider or Rider(self._operator)
+        self._rider = self._rider or Rider(self._operator, len(self._watermarks))
         self._wanted[shard] = self._backlog(shard).load(self._rider, after)
         self._wanted[shard].add_done_callback(self._queue)
 
@@ -195,7 +195,7 @@ class VerdictStream:
         """Counts from what this client has been sent, which may be less than the gateway has."""
         feed, now = self._feed, self._feed.now()
         sent = feed.heard(self._operator, self._watermarks, self._behind_s)
-        lag_s = now + self._behind_s - (sent.through or self._opened)
+        lag_s = now + self._behind_s - (sent.through or self._guessed)
         self._delayed, self._status_due = sent.delayed or in_doubt, now + _STATUS_S
         status = {
             "delayed": self._delayed,
