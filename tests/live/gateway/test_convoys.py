@@ -229,14 +229,14 @@ def test_live_streams_have_most_of_a_busy_gateways_turns():
 def test_slow_clients_all_over_a_log_hold_little_and_miss_nothing(monkeypatch, behind_s):
     monkeypatch.setattr(backlog, "HELD_BYTES", 400_000)
     monkeypatch.setattr(verdicts, "_POLL_BYTES", 1)
-    made, sizes, make = weakref.WeakSet(), [], backlog.Sheet
+    made, sizes, make = weakref.WeakSet(), [], backlog.Load
 
     def noting(*asked):
-        sizes.append(sum(each.size for each in made))
-        made.add(sheet := make(*asked))
-        return sheet
+        made.add(load := make(*asked))
+        sizes.append(sum(each.sheet.size for each in made if each.sheet))
+        return load
 
-    monkeypatch.setattr(backlog, "Sheet", noting)
+    monkeypatch.setattr(backlog, "Load", noting)
 
     async def scenario(world):
         async with feed_after_the_ticks(world) as gateway:
@@ -244,7 +244,7 @@ def test_slow_clients_all_over_a_log_hold_little_and_miss_nothing(monkeypatch, b
             await asyncio.gather(*(slow(after=after) for after in range(0, TICKS, 33)))
 
     simulate(scenario, seed=0)
-    assert 400_000 < max(sizes) < 1.5 * SHARDS * 400_000
+    assert 400_000 < max(sizes) <= SHARDS * 400_000
 
 
 @pytest.mark.parametrize("is_far", [True, False])

@@ -1,7 +1,9 @@
 """What a gateway reads and encodes: only its clients' rows, and each once however far behind."""
 
 import asyncio
+import gc
 import time
+import weakref
 
 import pytest
 
@@ -257,6 +259,18 @@ async def test_clients_that_resume_together_share_work_that_is_done_in_turns(
         assert seqs == sorted([*range(TICKS)] * TICK_VERDICTS)
     assert sum(encoded) == sum(turns) / 2 == 2 * TICK_VERDICTS * TICKS
     assert max(turns) <= 2 * TICK_VERDICTS
+
+
+async def test_a_backlog_that_has_been_sent_is_freed_without_a_collection(rig, monkeypatch):
+    made, make = weakref.WeakSet(), backlog.Sheet
+    monkeypatch.setattr(backlog, "Sheet", lambda *asked: made.add(it := make(*asked)) or it)
+    gateway, last = await fall_behind(rig, TICKS, TICK_VERDICTS)
+    gc.disable()
+    try:
+        await resume(gateway, last, "west", TICKS * TICK_VERDICTS)
+        await until(lambda: not made)
+    finally:
+        gc.enable()
 
 
 async def test_a_backlog_has_statuses_all_through_it_however_quickly_it_is_written(rig):
