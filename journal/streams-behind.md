@@ -33,7 +33,7 @@ This replaced a Python call for each stream and tick, and three caches of pieces
 
 ## Figures
 
-FIGURES
+Side by side on a busy EPYC, a regional gateway fell from 0.135 cores to 0.107, and one with a worldwide stream from 0.319 to 0.245.
 
 ## What did not help
 
@@ -50,7 +50,7 @@ But the returned machines had about one core idle, which their ingest nodes want
 
 ## What stands in the way
 
-- **Each gateway decodes every tick whole,** to send a tenth to a quarter of it. That takes 1.0 ms a tick in a loop of its own, and about three times that among a gateway's other work. Only a tick that is stored by place would cure it.
+- **Each gateway decodes every tick whole,** to send a tenth to a quarter of it. That takes 1.0 ms a tick in a loop of its own, and two to three times that among a gateway's other work. Only a tick that is stored by place would cure it.
 - **The steady cost is flat.** With the verdicts' bytes left unsent, a regional gateway still took 0.087 cores of about 0.107. With no stream at all it takes 0.017, and its alert streams took 0.014.
   Python is still 36% of the samples, and its largest parts are decoding 30 answers a second, asking for them, and 280 polls. Each starts with a cold cache. The kernel, TLS and copying are 41%.
   Half would take a native server, and answers that need no decoding.
