@@ -126,7 +126,7 @@ async def measure(folder, cut_s=600.0, busy=0.6, sooner_s=0.05, alone=0.0):
     survivor = Courier(world.store("c").bus, 1, Spares(), ledger, name)
     jobs = [asyncio.create_task(recorder.hold_while_slow())]
     await cut_off(recorder, ledger, stream, reads)
-    kept = sum(each.stat().st_size for each in (folder / "receipts").iterdir())
+    kept = sum(each.stat().st_size for each in folder.glob("receipts/*"))
     print(f"{recorder.waiting:,} are held; receipts take {kept / 1e6:.0f} MB of disk", flush=True)
     work = courier.run(), survivor.run(), recorder.sift_backlogs(courier.ask)
     jobs += map(asyncio.create_task, (*work, recorder.commit_each_tick()))

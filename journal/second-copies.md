@@ -1,6 +1,6 @@
 # Dropping a receiver's second copy
 
-The receipts are still as here. How long a copy waits for one is now decided by [other rules](spares.md).
+The receipts are still as here. How long a copy waits for one is now decided by [other rules](spares.md), and a node with a backlog [asks for them](asking-for-receipts.md).
 
 In `world` each receiver feeds two data centres, and [both copies were recorded](two-connections.md). After a [cut of ten minutes](world-runs.md), the returning nodes held
 800 million receptions, nearly all of them already judged. They had to pass through logs, links and scorers, and never did.

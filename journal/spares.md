@@ -50,6 +50,8 @@ Large clusters now tick every 0.4 s, and never 0.6. That is half as many message
 
 ## After a cut
 
+The shelf and the deliveries below have since been [replaced](asking-for-receipts.md).
+
 A returning node is sent ten minutes of receipts within seconds. They went into one hash table of up to 540 MB, which stopped the node each time that it doubled, and took no more than 8 million. A full node needs 7.5 million.
 Old receipts now lie on a shelf as they came, and enter the table only when the backlog gets to their time.
 

@@ -1,6 +1,6 @@
 # With two connections at peak, one fault could leave the cluster behind for good
 
-**Open.** Found by the fault rig. The cause is treated, but the cure has not been shown at peak. A late second copy opened a message and searched history, which
+**Open.** Found by the fault rig. Each known cause is treated, [a cut's backlog](../asking-for-receipts.md) and the pace among them, but the cures have not been shown at peak. A late second copy opened a message and searched history, which
 nearly doubled a shard's work.
 
 It is now dropped as it is taken in. My wrong guess was that this would be enough: unpacking a page for each copy still cost 1,064 ns, against
@@ -66,5 +66,24 @@ It ran on `medium`, with `OLD_RECEPTIONS` cut from 7,000 to 300 to stand for pea
 Nothing went unrecorded. We had expected the backlog to vanish, but in the first pair a node's longest only fell from 193,000 to 160,000. These feeders deliver in bursts, and the rule lapses between them.
 **It was not kept.** The promised 20 s is still missed, an overloaded shard would fall behind for prompt feeders too, and it was not run at peak.
 
-**Tests.** `test_feeders_that_all_run_late_are_recorded_as_fast_as_before` in tests/live/ingest/test_headroom.py is expected to fail with a late shard, and passed with that rule.
-The promise is an expected failure in tests/faults/gating.py too, but the small worlds of CI do not show the bug.
+## A pace that is earned
+
+Each of those rules guessed whether a lag was the backlog's doing. It can be tried instead. If the lag stays the same for 4 s while backlogs get the least pace, up to 1.5 s of it is *usual*.
+Beside the old rule, a second pace then grows by 0.1 a tick while the lag stays as usual, and shrinks by a fifth when it does not. The higher of the two applies. The second may reach 14, where the first ends at 6.
+
+Old receptions judged a second in the closed loop, and the longest lag beyond the time on the way:
+
+| scene | before | after |
+| --- | --- | --- |
+| input takes 2.2 s on the way | 9,500; 0.0 s | 302,000; 0.1 s |
+| an engine of 2 million a second | 209,000; 0.0 s | 391,000; 0.1 s |
+| one of 150,000, 0.9 s away | 77,000; 2.3 s | the same |
+| a link with 15,000 a second to spare | 15,500; 3.0 s | 16,300; 3.3 s |
+| with 20,000 | 20,600; 2.9 s | 20,600; 2.9 s |
+
+My first version went straight to half of the most pace once a lag was usual. A queue that drains slowly looks steady too, and the last scene's lag rose to 6.8 s. The second raised the old rule's ceiling, and the third scene overshot to 2.7 s.
+
+One late shard used to hold every backlog to the least pace in a cluster of under eight. Now up to a third are not waited for once they are 5 s behind, since the least pace has not helped them. Such a shard then has more to catch up on.
+
+**Tests.** tests/live/ingest/test_headroom.py, where `test_feeders_that_all_run_late_are_recorded_as_fast_as_before` now passes with a late shard.
+The promise is an expected failure in tests/faults/gating.py, but the small worlds of CI do not show the bug.

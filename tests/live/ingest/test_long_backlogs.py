@@ -14,9 +14,8 @@ from msgspec.structs import replace
 
 from skywatch.core.intake.records import EXCESS
 from skywatch.live.ingest import node as ingest
-from skywatch.live.ingest.peers import reports
-from skywatch.live.ingest.peers.courier import Courier
-from skywatch.live.ingest.recording import parcels, sifting
+from skywatch.live.ingest.peers import courier, reports
+from skywatch.live.ingest.recording import ledger, parcels, sifting
 from tests.live.ingest.simulation import RECEIVERS, keys_of, simulate
 from tests.live.ingest.virtual_time import now
 
@@ -105,7 +104,16 @@ def test_hardly_any_of_a_backlog_is_judged_again(mishaps, tmp_path):
     assert 1 <= cut.judged_per_reception(cluster) < 1.1
 
 
-def test_so_it_is_after_thirteen_minutes_and_then_no_receipt_is_left_on_a_disk(tmp_path):
+def test_receipts_that_no_one_answer_could_hold_are_asked_for_in_parts(tmp_path, monkeypatch):
+    monkeypatch.setattr(parcels, "SIFTED_RECEPTIONS", 10_000)
+    monkeypatch.setattr(ledger, "MOST_FOUND", 1000)
+    monkeypatch.setattr(courier, "_SECONDS_ASKED", 1000 // 5)
+    cluster = simulate(cut := Cut(120), 2, tmp_path)
+
+    assert 1 <= cut.judged_per_reception(cluster) < 1.1
+
+
+def test_a_cut_of_thirteen_minutes_is_sifted_too_and_then_no_receipt_is_left_on_a_disk(tmp_path):
     async def and_a_while(cluster):
         await cut(cluster)
         assert any(tmp_path.rglob("receipts/*"))
@@ -140,7 +148,7 @@ def test_beside_nodes_of_the_last_release_a_backlog_is_recorded_whole(tmp_path, 
         return encode(replace(report, holds_from=np.inf, has_receipts=False))
 
     monkeypatch.setattr(reports, "encode_report", as_before)
-    monkeypatch.setattr(Courier, "_answer", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr(courier.Courier, "_answer", lambda *_: asyncio.sleep(0))
     cluster = simulate(cut := Cut(40), 2, tmp_path)
 
     assert not cluster.breaches() and cut.judged_per_reception(cluster) > 1.5

@@ -154,9 +154,8 @@ class _Ingest:
         self._spares = self._recorder.spares
         ledger, layout = Ledger(node.data_dir / "receipts"), node.newest_layout
         self._courier = Courier(bus, node.spec.index, self._spares, ledger, self._machine_of)
-        self._courier.expect(
-            n.index for n in layout.with_role(Role.INGEST) if n.ports or layout.lost
-        )
+        others = (n.index for n in layout.with_role(Role.INGEST) if n.ports or layout.lost)
+        self._courier.expect(others)
         self._lease, self._tenure = Lease(node, lambda: -math.inf), Tenure(node)
         self._jobs = Jobs(self._note_failure)
         self._failure: BaseException | None = None
@@ -561,15 +560,10 @@ class _Ingest:
             return
         self._gossip.peers.domain = self._node.domain
         self._courier.hear(heard, self._batcher.feeds.all_open()[1])
-        now = self._node.now()
-        report = replace(
-            self._gossip.exchange(heard, now, health),
-            holds_from=min(
-                self._recorder.holds_from, math.inf if self._stance.is_stopping else now
-            ),
-            has_receipts=self._courier.has_receipts,
-            flowing_ticks=health.flowing_ticks,
-        )
+        now, courier = self._node.now(), self._courier
+        holds_from = min(self._recorder.holds_from, math.inf if self._stance.is_stopping else now)
+        report = self._gossip.exchange(heard, now, health)
+        report = replace(report, holds_from=holds_from, has_receipts=courier.has_receipts)
         self._awaited.spools.hear(
             [report, *(each for each in heard if each.ingest != report.ingest)]
         )

@@ -18,7 +18,7 @@ from numpy.lib.recfunctions import require_fields
 from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.live.ingest.peers.reports import Report
-from skywatch.live.ingest.recording.ledger import Ledger
+from skywatch.live.ingest.recording.ledger import MOST_FOUND, Ledger
 from skywatch.live.ingest.recording.receipts import RECEIPT, receipts_for
 from skywatch.live.ingest.recording.sifting import MARGIN_S
 from skywatch.live.ingest.recording.spares import Spares
@@ -35,6 +35,7 @@ _ASKS: Final = "kept-receipts.{}"
 _FORMAT, _ASK_FORMAT = "receipts/1", "stretches/1"
 _ANSWER_S: Final = 5.0  # links are full during a repair, and asking again would add to that
 _LEAST_WAIT_S, _MOST_WAIT_S = 0.5, 15.0
+_SECONDS_ASKED, _MOST_PARTS = MOST_FOUND // 5, 16  # a receiver has up to five receipts a second
 _NOBODY: Final = -1
 
 
@@ -134,9 +135,12 @@ class Courier:
             return b""
         age_s = self._spares.through - float(np.median(stretches["first"] + MARGIN_S))
         wait_s = min(max(WAITING_SHARE * age_s, _LEAST_WAIT_S), _MOST_WAIT_S)
-        data = zstandard.compress(pack(_ASK_FORMAT, stretches), 1)
+        seconds = int(np.sum(stretches["last"] + 1 - stretches["first"]))
+        parts = np.array_split(stretches, min(1 + seconds // _SECONDS_ASKED, _MOST_PARTS))
+        asks = [zstandard.compress(pack(_ASK_FORMAT, part), 1) for part in parts]
         nodes = [node for node, each in self._peers.items() if each.has_receipts]
-        return b"".join(await asyncio.gather(*(self._ask(node, data, wait_s) for node in nodes)))
+        answers = (self._ask(node, data, wait_s) for data in asks for node in nodes)
+        return b"".join(await asyncio.gather(*answers))
 
     async def _ask(self, node: int, data: bytes, wait_s: float) -> bytes:
         """One that does not answer is left out until it is heard again."""

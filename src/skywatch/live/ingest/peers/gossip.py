@@ -96,6 +96,7 @@ class Gossip:
             health.only_lags,
             {str(each.sender): False for each in roll.hubs}
             | {str(each.sender): True for each in self._live(roll.hubs, now)},
+            flowing_ticks=health.flowing_ticks,
         )
 
     def sending_at(self, time: float) -> dict[Connection, bool]:

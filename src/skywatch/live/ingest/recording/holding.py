@@ -29,6 +29,8 @@ from skywatch.live.ingest.recording.reserve import RESERVE_BYTES, Reserve
 FORMAT: Final = "held/2"
 LASTING_S: Final = 30.0
 """A disk that fails to give a file for this long will never give it."""
+AT_ONCE_BYTES: Final = 4 << 20
+"""To decompress. After each piece, a thread must wait for the interpreter's lock."""
 
 _LONGEST_TRY_S = 2.0  # of the time between two failures, since it may have worked meanwhile
 _SUFFIXES = (".parcel", ".spare")
@@ -204,7 +206,7 @@ class Holding:
 
 
 def _opened(data: bytes, form: str, kind: type[_T]) -> _T:
-    stream = zstandard.ZstdDecompressor().decompressobj()  # it believes no stated length
+    stream = zstandard.ZstdDecompressor().decompressobj(AT_ONCE_BYTES)  # it trusts no length
     content = stream.decompress(data)
     if not stream.eof:
         raise FormatError("it ends before its checksum")

@@ -7,6 +7,7 @@ they outlast a restart. Nothing is synced: a receipt that is lost only leaves bo
 
 import asyncio
 import contextlib
+import functools
 import shutil
 from collections import defaultdict
 from pathlib import Path
@@ -17,6 +18,7 @@ import zstandard
 
 from skywatch.base.jit import Array
 from skywatch.base.records import dealt, join
+from skywatch.live.ingest.recording.holding import AT_ONCE_BYTES
 from skywatch.live.ingest.recording.receipts import RECEIPT
 
 STRETCH = np.dtype([("receiver", "i4"), ("first", "i8"), ("last", "i8")], align=True)
@@ -32,6 +34,7 @@ MOST_FOUND: Final = 250_000
 """So many fit in a message."""
 
 _PAGE_S: Final = 4
+_OPEN_PAGES: Final = 48  # of about 1 MB. Each of six nodes asks for the same few, step after step.
 
 
 class Ledger:
@@ -39,6 +42,7 @@ class Ledger:
         self._folder = folder
         self._in_memory: defaultdict[int, list[Array]] = defaultdict(list)  # by page
         self._on_disk: set[int] = set()
+        self._open = functools.lru_cache(_OPEN_PAGES)(_open_page)
         with contextlib.suppress(OSError):
             self._on_disk = {int(each.name) for each in folder.iterdir() if each.name.isdecimal()}
 
@@ -71,6 +75,8 @@ class Ledger:
         if done or gone:
             self._on_disk = (self._on_disk - gone) | {*done}
             await asyncio.to_thread(self._file, done, gone)
+        if not is_awaited:
+            self._open.cache_clear()
         for page in [*pages]:
             del pages[page][: len(done.get(page, ()))]
             if page < first_kept or not pages[page]:
@@ -87,20 +93,23 @@ class Ledger:
                         file.write(pack_receipts(join(parts)))
 
     def _find(self, stretches: Array, parts: list[Array], pages: set[int]) -> bytes:
-        by_receiver = np.zeros(stretches["receiver"].max(initial=0) + 2, STRETCH)
-        by_receiver[stretches["receiver"]] = stretches
+        first, last = np.zeros((2, stretches["receiver"].max(initial=0) + 2), np.int64)
+        first[stretches["receiver"]] = stretches["first"]
+        last[stretches["receiver"]] = stretches["last"]
         found = []
         for receipts in (join(parts, RECEIPT), *map(self._read, sorted(pages))):
-            wanted, second = by_receiver.take(receipts["receiver"], mode="clip"), receipts["second"]
-            found.append(
-                receipts.compress((wanted["first"] <= second) & (second <= wanted["last"]))
-            )
+            rows, second = np.minimum(receipts["receiver"], len(first) - 1), receipts["second"]
+            found.append(receipts.compress((first[rows] <= second) & (second <= last[rows])))
         return pack_receipts(join(found)[:MOST_FOUND])
 
     def _read(self, page: int) -> Array:
         with contextlib.suppress(OSError, zstandard.ZstdError, ValueError):
-            return unpack_receipts((self._folder / str(page)).read_bytes())
+            return self._open(path := self._folder / str(page), path.stat().st_size)
         return np.zeros(0, RECEIPT)
+
+
+def _open_page(path: Path, _size: int) -> Array:
+    return unpack_receipts(path.read_bytes())
 
 
 def pack_receipts(receipts: Array) -> bytes:
@@ -109,5 +118,5 @@ def pack_receipts(receipts: Array) -> bytes:
 
 
 def unpack_receipts(data: bytes) -> Array:
-    stream = zstandard.ZstdDecompressor().decompressobj(read_across_frames=True)
+    stream = zstandard.ZstdDecompressor().decompressobj(AT_ONCE_BYTES, read_across_frames=True)
     return np.frombuffer(bytearray(stream.decompress(data)), RECEIPT)

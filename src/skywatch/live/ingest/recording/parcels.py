@@ -38,8 +38,8 @@ OLD_RECEPTIONS: Final = 7_000
 """For each shard, in one entry, at a `pace` of 1. They cost scorers more than live ones."""
 MOST_OLD: Final = 500_000
 """In one entry, however little they cost scorers."""
-SIFTED_RECEPTIONS: Final = 2_500_000
-"""In one step. Each waits for a turn of the event loop, and a starved node has two a second."""
+SIFTED_RECEPTIONS: Final = 1_700_000
+"""In one step (80 MB). Each waits for a turn of the event loop; a starved node has two a second."""
 MOST_LEFT: Final = 2_000_000
 """Of what sifting has left, which stays in memory. It then waits for the shards."""
 CARRIED_RECEPTIONS: Final = 200_000
@@ -65,7 +65,6 @@ _PROMPT_TICKS = 2
 _HALF_TICK_S = 0.1
 _UNTOLD_S = 30.0  # before a waiting parcel. Few receivers are in none of those between.
 _CARRIED_PARCELS, _CARRIED_TICKS = 64, 3  # the most that go into the next step, and wait for it
-_RUN_WEIGHT = 10  # in receptions, so that a step's receipts fit in a message
 _EXCESS_SAVES = 0.95
 _COUNT, _TIME = attrgetter("count"), attrgetter("time")
 _PARCELS_PER_S = 1_000_000  # far more than any node numbers
@@ -425,15 +424,14 @@ class Parcels:
         """The next step. There is none while the log is stalled, and so perhaps out of reach."""
         chosen: dict[int, Parcel] = {}
         left = sum(each.count for each in self._waiting.values() if each.sifted)
-        room = SIFTED_RECEPTIONS * (
-            self._sifts and left < MOST_LEFT and self.ticks_behind < HUNG_TICKS
-        )
+        may_go_on = self._sifts and left < MOST_LEFT and self.ticks_behind < HUNG_TICKS
+        room = SIFTED_RECEPTIONS * may_go_on
         for number, parcel in self._old():
             if room <= 0:
                 break
             if not parcel.taken:
                 chosen[number], parcel.taken = parcel, True
-                room -= parcel.count + _RUN_WEIGHT * len(parcel.receivers)
+                room -= parcel.count
         return chosen
 
     def carried(self) -> dict[int, Batch]:
@@ -513,10 +511,8 @@ def _survey(receptions: Array, receivers: Array) -> tuple[int, int, float]:
     for copy in receptions:
         receivers[count] = copy.receiver
         count, last = count + (copy.receiver != last), copy.receiver
-        excess, heard = (
-            excess + (copy.flags & EXCESS != 0),
-            min(heard, copy.server_time - copy.lag_s),
-        )
+        excess += copy.flags & EXCESS != 0
+        heard = min(heard, copy.server_time - copy.lag_s)
     return count, excess, heard
 
 

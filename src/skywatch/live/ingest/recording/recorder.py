@@ -64,10 +64,8 @@ class Recorder(Parcels):
         numbers = self.begin(last, holding.numbers(), now)
         with ThreadPoolExecutor(_READERS) as readers:  # it takes no feeders meanwhile
             for start in range(0, len(numbers), _READ_AT_ONCE):
-                reads = {
-                    n: readers.submit(holding.read, n) for n in numbers[start:][:_READ_AT_ONCE]
-                }
-                for number, read in reads.items():
+                some = numbers[start : start + _READ_AT_ONCE]
+                for number, read in [(n, readers.submit(holding.read, n)) for n in some]:
                     try:
                         self.inherit(number, read.result())
                     except OSError:

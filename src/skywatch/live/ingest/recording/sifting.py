@@ -62,11 +62,10 @@ class Sifter:
         self._receipts.add(receipts)
         latest, left = np.zeros(_receivers_in(parts), _LATEST), []
         for copies, matches in zip(parts, self._receipts.match(parts), strict=True):
-            left.append(
-                np.empty(np.count_nonzero(matches.sooner | (matches.ranks == 0)), RECEPTION)
-            )
+            sooner = int(np.count_nonzero(matches.sooner))
+            left.append(np.empty(len(copies) - np.count_nonzero(matches.ranks) + sooner, RECEPTION))
             _keep(copies, matches, left[-1], latest)
-            SOONER.inc(int(np.count_nonzero(matches.sooner)))
+            SOONER.inc(sooner)
         DROPPED.inc(sum(map(len, parts)) - sum(map(len, left)))
         return Sifted(left, latest.compress(latest["server_time"] > 0))
 
