@@ -31,6 +31,8 @@ Leaving them out would have raised the share of affected ones, and called a rim 
 **What it still misses.**
 
 - A stop of under 5 s, and a freeze of under 17 s.
+- It can list too much. In the one run since the last change, a dispatcher was killed at 23 s and the cluster restarted from 45 to 60 s, and all of 11 to 57 s was listed.
+  That is untraced. The successor's first step may have come before it had read every tick, or shards may tick less than ten times a second.
 - A gap lapses after an hour. A district that stays dead is then ordinary blind airspace, which only the two maps show. A fleet has no gaps.
 - What feeders spooled through a stop is judged afterwards, but its time stays listed.
 - `POST /v1/route` goes by the coverage map, which waits for feeders to redial. It stayed `clear` for 12 and 16 s in those two silences, since the status does not call the silence of most of the network a delay.
