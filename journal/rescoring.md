@@ -13,7 +13,7 @@
 
 Only the chosen one was built.
 
-**The check.** tests/cluster/test_rescore.py runs a cluster in which 12 of 40 sites are corrected and 16 receivers join. Half of each happens under traffic, and half of the newcomers stay on probation. One or two ingest nodes or scorers are then frozen for 8 to 15 s.
+**The check.** tests/cluster/test_rescore.py runs a cluster in which 12 of 40 sites are corrected and 16 receivers join. Half of each happens under traffic, and half of the newcomers stay on probation. One or two ingest nodes or scorers are then frozen for 8 to 15 s. In eight fresh seeds no incident changed, and 0 to 18 of about 6,500 verdicts did.
 
 The three scripts that first showed the bugs now give 11 changes in 8,930 clean verdicts for corrected sites, where they gave 2,620; 20 in 11,729 for probation, where they gave 2,768; and no unpaired message after an outage, where they gave 485 to 972.
 

@@ -16,6 +16,8 @@ These were weighed by reading, and only the chosen one was built.
 
 **Formats.** `lost` and the census gain a last field. 0.6 reads the first by name, and narrows the second to its own layout, so neither waits for the new edition.
 
-**The check.** tests/live/delivery/test_fleets_alike.py simulates skies with a jammer, spoofs and batched feeds, in which every transponder sends all its frames and each receiver misses about half. From an aircraft's first row with a name, a fleet by prefix must get every row of every kind that the same fleet by address gets, and also its warnings, spells and incidents.
+**The check.** tests/live/delivery/test_fleets_alike.py simulates skies with a jammer, spoofs and batched feeds, in which every transponder sends all its frames and each receiver misses about half. From an aircraft's first row with a name, a fleet by prefix must get every row of every kind that the same fleet by address gets, and also its warnings, spells and incidents. Seed 0 and five of six fresh seeds pass.
+
+**Open.** Seed 1000 fails. An aircraft's third verdict had no callsign yet, and its revision caused an `updated` alert 0.8 s after the name was known. That alert has a null `callsign`, and its row is not routed to the prefixes. By reading, the fleet is sent it all the same, since it had been sent a verdict that names the incident. The alert should take the aircraft's newest name.
 
 **Cost.** A row of the census grows from 28 bytes to 40, and an aircraft's state by 8.
