@@ -3,15 +3,16 @@
 Python's own cost for each read is as large as the kernel's. See journal/socket-reads.md.
 """
 
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, Self
 
 import numpy as np
 from numba import types
 
 from skywatch.base.jit import Array, kernel
-from skywatch.base.sharing import both
 
-_MANY = 5000  # sockets, which take 30 ms. Sharing them costs about 8% more in all.
+_MANY = 5000  # sockets, which take 30 ms. Giving half to another core costs about 8% more.
+_HELPER = ThreadPoolExecutor(1)
 _recv = types.ExternalFunction("recv", types.intp(types.intc, types.intp, types.intp, types.intc))
 
 
@@ -46,8 +47,13 @@ class DirectReader:
             at, buffer = first * self._most_bytes, self._buffer.ctypes.data
             _read(files[first:end], buffer, at, self._most_bytes, starts[first:], sizes[first:])
 
-        half, are_many = len(files) // 2, bool(np.count_nonzero(files >= 0) > _MANY)
-        both(lambda: read_part(0, half), lambda: read_part(half, len(files)), are_many)
+        half = len(files) // 2 if np.count_nonzero(files >= 0) > _MANY else 0
+        offered = _HELPER.submit(read_part, 0, half) if half else None
+        read_part(half, len(files))
+        if offered and offered.cancel():  # no core was free for it
+            read_part(0, half)
+        elif offered:
+            offered.result()
         return Reads(self._buffer, starts, sizes)
 
 
