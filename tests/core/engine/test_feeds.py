@@ -12,7 +12,7 @@ MODEL = Model.blank(make_sites([*"abc"], range(3), range(3), 0.0))
 
 
 def filled(earlier):
-    return feeds_of(MODEL, first_rows(MODEL.sites.ids), earlier)
+    return feeds_of(MODEL, first_rows(MODEL.sites.ids), earlier, np.empty(len(MODEL.radios), bool))
 
 
 def test_nothing_of_an_earlier_model_is_left():

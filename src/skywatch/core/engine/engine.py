@@ -205,10 +205,11 @@ class Engine:
         if model is not self._model:
             if self._model is None or model.sites.ids != self._model.sites.ids:
                 self._first_rows = first_rows(model.sites.ids)
-            self._feeds = feeds_of(model, self._first_rows, self._feeds)
+            timed = np.empty(len(model.radios), bool)
+            self._feeds = feeds_of(model, self._first_rows, self._feeds, timed)
             self._crowd = crowd_of(model)
             self._shares, self._delays = self._feeds["share"].copy(), delays_of(self._feeds)
-            self._model, self._islands = model, (model.clocks["island"] != 0).view(_ISLAND)
+            self._model, self._islands = model, timed.view(_ISLAND)
 
     def _group(self, receptions: Array, slots: Array, delivered: Array, tick: Tick) -> None:
         if not (count := len(receptions)):

@@ -68,19 +68,20 @@ class Feed(Row):
 FEED = dtype_of(Feed, padded_to=LINE)
 
 
-def feeds_of(model: Model, first_rows: Array, feeds: Array) -> Array:
+def feeds_of(model: Model, first_rows: Array, feeds: Array, timed: Array) -> Array:
     """The few numbers of each receiver that every copy needs, in one line of the cache.
 
     They replace the earlier `feeds` if they fit, since fresh pages cost more than filling them.
+    It also notes which receivers are `timed`, by a clock that is on an island.
     """
     if len(feeds) != len(model.radios):
         feeds = lined_zeros((len(model.radios),), FEED)
-    _fill(feeds, model.radios, model.clocks, first_rows)
+    _fill(feeds, model.radios, model.clocks, first_rows, timed)
     return feeds
 
 
 @kernel
-def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, first_rows: Array) -> None:
+def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, firsts: Array, timed: Array) -> None:
     for row, radio in enumerate(radios):
         feed, spread_s = feeds[row], radio.delay_spread_s
         feed.delay_s, feed.behind_s = radio.delay_s, radio.behind_s
@@ -92,7 +93,7 @@ def _fill(feeds: Rows[Feed], radios: Array, clocks: Array, first_rows: Array) ->
         feed.footing = Footing.STEADY.value if spread_s < np.inf else Footing.UNLEARNED.value
         if radio.behind_s:
             feed.footing = Footing.BEHIND.value
-        feed.share, feed.first_row = clocks[row].share, first_rows[row]
+        feed.share, feed.first_row, timed[row] = clocks[row].share, firsts[row], clocks[row].island
         feed.set_aside = is_set_aside(radio)
         feed.doubted = radio.doubted_until > 0.0 or radio.young > YOUNG_ROUNDS
 

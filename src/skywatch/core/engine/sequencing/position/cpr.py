@@ -39,11 +39,6 @@ def is_odd(body: int) -> int:
 
 
 @inner
-def position_bits(body: int) -> int:
-    return body & (1 << 35) - 1
-
-
-@inner
 def type_code(body: int) -> int:
     return body >> 51
 
