@@ -125,6 +125,48 @@ Classifying is flat: its worst instruction has 8%. Parts of 48, 96 and 384 KiB w
 
 The spare is still parsed. Passing over only its frames that are no positions would save about 4%, by estimate. But a jammed aircraft's frames would be lost for a second when the first node failed, and two connections promise to lose nothing.
 
+## A fourth round: the main thread
+
+The aims were half the cost of a frame, and a main thread well under half a core, so that a host with half of its processor keeps up. **The first is missed altogether, and the second nearly.**
+In the whole `world` at 866435e2, ingest took 9.1 cores, and its busiest main thread 0.76. With the changes below but the last it took 9.8 and 0.59, on other hosts.
+
+That first profile gave reading 21%, classifying 10%, following feeds 9%, encoding 8%, spares 7%, holding them on the disk 6% and parsing 5%.
+
+| change | by itself | how measured |
+| --- | --- | --- |
+| A second thread reads half of the sockets. | 17% of the node's time leaves the main thread. Reading costs 7 to 9% more in all, so only nodes with over 5,000 sockets do it. | `benchmarks.ingest world 9 once 0.4 12`, old and new side by side, twice; and `py-spy` |
+| Entries are encoded in a thread. | 10% leaves the main thread. | the same profile |
+| The plain connections' columns are mended as one comes or goes, and no longer made afresh. | That was 2% of a node of `growth`. | a profile by processor time, before |
+| Reports take the feeds from the roll, and walk no list of connections. | That was 3% of such a node, and new since 0.6. | the same |
+| No socket that has just given bytes is asked about a hole. | Asking was 2.8% of the node, and this spares only some of it. | `py-spy`, before |
+
+The main thread never waits for the second to start. If no core is free, it reads that half itself.
+
+### What failed
+
+We replayed 24 s of one node's reads, which is 1.9 million frames a second, with old and new sharing one core. Milliseconds a second:
+
+| tried | before | after | |
+| --- | --- | --- | --- |
+| Classifying one part while another core follows the feeds of the last (73990153) | 143 to 151 | 170 to 182 in all, and 121 to 132 by the clock | The frames cross between caches, and each part wakes a thread. |
+| The same with parts of 768 KiB | 177 to 191 | 168 to 189, and 120 to 139 | Large parts miss the cache anyway. |
+| Parts of 16, 48 and 96 KiB, counting only the compiled passes | 117 | 133, 120, 117 | So one fused pass could save only the 13 of Python. |
+| No branch in finding an aircraft's row, and good status frames dismissed as routine | classifying 41 | 41 | |
+| A shorter loop to list the frames that name an aircraft | classifying 51 to 54 | 52 to 54 | |
+| Only the first line of each bucket fetched, and all-call replies of aircraft that are not aloft dismissed | classifying 54 to 55 | 54 to 55 | |
+| All of those, and routine frames dismissed in a pass with no branch (66b0954a) | classifying 46, 52, 62 | 45, 52, 64 | That pass took 130 instructions a frame, and the next had to fetch the rows again. |
+| Escapes found sixteen bytes at a time (the same commit) | parsing 19 to 21 | 17 to 19 | Half a per cent of the node, for one more intrinsic. |
+| Fetching one sighting ahead and the next one's key; or three sightings | following 46; 34 to 37 | 51 to 53; 33 to 36 | |
+| Random byte planes sharing a Zstandard block (9fa86a03) | 95 to 98 ns a reception | 82 to 89 | Half a per cent of the node. Trying a Huffman code is most of a small block's cost. |
+
+We guessed in turn that classifying was bound by instructions, by mispredicted branches, and by the host forbidding loads to pass stores. A small C loop ruled out the last. Each cure for the other two moved the time to the cache.
+The virtual machine has no counters of cycles or misses, so we could not tell which it is.
+
+Two threads could each take whole parts, and pass the shared tables in turn. We did not build that: they would wait for each other 200 times a second, and a starved host stops each core at different moments.
+
+**What stands in the way.** Reading is a third of a node on one machine. It costs 6 to 9 µs a socket, mostly in misses on the kernel's own structures, and the promised second allows no fewer reads.
+Intake is another third, and no part of it gave way. The next real saving is not to record a third of all receptions twice, as that run did with no fault: 4.0 million copies a second for 3.0 million.
+
 ## A node that has fallen behind
 
 In that run two survivors of a cut fell behind and stayed so. With no input at all, four nodes recorded their backlogs at about a quarter of the rate that another had at the same time.
