@@ -29,6 +29,7 @@ from skywatch.formats.tick import Bookmark, Consumed, Progress
 from skywatch.history.models.parts import Saved
 from skywatch.live.delivery.excerpts import Watermark
 from skywatch.live.gateway.heard import heard, squares_of
+from skywatch.live.ingest.connections.connection import Sweep
 from skywatch.live.ingest.delays import awaited
 from skywatch.live.ingest.recording.parcels import Parcels
 from skywatch.live.scoring.inputs import read_slice
@@ -88,9 +89,7 @@ class Node:
         receptions["body"], receptions["clock"] = receptions["clock"] + 1, 0
         batch = empty_batch()._replace(receptions=receptions)
         self.awaited.note_silences(clock, connected=True)
-        self.awaited.note_sweep(
-            SimpleNamespace(changed=[], plain=(), receivers=np.zeros(0, int)), batch, records=True
-        )
+        self.awaited.note_sweep(Sweep([]), batch, records=True)
         self.parcels.roster.held_up = self.awaited.held_up
         if tick % 5 == 0:
             sending = np.flatnonzero(self.fed & (self.live_at > clock - LIVE_S))
