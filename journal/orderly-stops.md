@@ -49,5 +49,5 @@ In the whole `world` at 79cdbe5f the server was down for 8.6 s, and most shards 
 | The gate reads the disk, and then asks the others, in about nine round trips | 2.4; 1.4 |
 | JetStream opens its lanes | 0.8 |
 
-The rest is catching up. Ingest nodes had held 9 s of input, and 15 s after the server's return some verdicts were still coming from that backlog. Meanwhile leaders that had been moved for the restart were being moved back.
+The rest is catching up. Ingest nodes had held 9 s of input, and 15 s after the server's return some verdicts were still coming from that backlog. Three of the twelve shards, on two machines, were still over 5 s behind 11 s after that return, and their engines took up to 0.44 s a tick. Meanwhile leaders that had been moved for the restart were being moved back.
 Not tried: asking the others while the gate reads the disk, and leaving leaders alone until the shards are on time.
