@@ -12,4 +12,4 @@ On the other side, a lane in use with four of its five replicas never rested, an
 At the next whole run's repair, the servers logged 6 deposed leaders, where they had logged 13. That was before the rests.
 A cut of 12 s is too short for every lane to leap, and its end still deposed 5 to 11 of 31 lanes' leaders.
 
-**Tests.** `test_no_election_is_hurried_until_it_could_be_won` and `test_a_lane_in_use_with_four_of_five_replicas_gets_a_rest_in_which_to_leap`, in tests/storage/log.
+**Tests.** `test_a_lane_leaps_only_on_the_side_that_has_its_majority`, `test_no_election_is_hurried_until_it_could_be_won` and `test_a_lane_in_use_with_four_of_five_replicas_gets_a_rest_in_which_to_leap`, in tests/storage/log.

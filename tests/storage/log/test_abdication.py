@@ -1,6 +1,7 @@
 """A machine that is slow, or about to stop, gives up its lanes and its clients."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -15,10 +16,11 @@ from skywatch.storage.log.jetstream.lanes import NatsLane
 from skywatch.storage.log.jetstream.link import Link
 from skywatch.storage.log.jetstream.links import Links
 from skywatch.storage.log.jetstream.placement import Group, Placer, abdicate
-from skywatch.storage.log.jetstream.system import raft_states
+from skywatch.storage.log.jetstream.system import RaftState, raft_states
 from skywatch.storage.log.jetstream.wire import Received
 from skywatch.storage.log.lane import START
 from skywatch.storage.log.server import keeper as keepers
+from skywatch.storage.log.server import leaping
 from skywatch.storage.log.server.disk import META, Disk
 from skywatch.storage.log.writer import Writer
 from skywatch.testbed.storage.traffic import lead, traffic
@@ -97,6 +99,26 @@ async def test_a_request_goes_round_the_slow_server_of_a_machine_that_has_none(
     assert await NatsBus(links).request("x", b"", 1.0, at) == through.encode()
 
 
+@pytest.mark.parametrize(("current", "leaps"), [(["a2"], False), (["a2", "c1"], True)])
+async def test_a_lane_leaps_only_on_the_side_that_has_its_majority(
+    links, monkeypatch, current, leaps
+):
+    asked, behind = [], [name for name in ("a2", "b1", "b2", "c1") if name not in current]
+    states = {"group": RaftState("own", 5, "LEADER", 3, 3, 9, "own")}
+    away = iter([dict.fromkeys(behind, True), {}])
+    monkeypatch.setattr(leaping, "_away", lambda _: next(away))
+    monkeypatch.setattr(leaping, "_LOOK_S", 0)
+    for name, answer in (
+        ("groups_held", {"x_ledger": "group"}),
+        ("raft_states", (states, {})),
+        ("group_of", Group("a1", current, behind)),
+    ):
+        monkeypatch.setattr(leaping, name, AsyncMock(return_value=answer))
+    monkeypatch.setattr(leaping, "ask_for_votes", AsyncMock(side_effect=lambda *a: asked.append(a)))
+    await leaping._while_any_is_away(None, links, "a1")
+    assert bool(asked) == leaps
+
+
 @pytest.mark.cluster
 async def test_a_server_that_leaves_leads_nothing_and_no_entry_is_lost(servers, monkeypatch):
     async def led_by(machine):
@@ -105,8 +127,8 @@ async def test_a_server_that_leaves_leads_nothing_and_no_entry_is_lost(servers, 
         return {group for group, state in states.items() if state.leader == state.id}
 
     monkeypatch.setattr(keepers, "_LEAVING_S", 60.0)
+    monkeypatch.setattr(Placer, "improve", AsyncMock())  # so that the writer moves no leader
     async with traffic(servers) as flow, background(flow.flow()):
-        flow.store._machine = None  # so that the writer moves no leader itself
         await flow.store.ledger("y")
         await servers.healthy()
         (machine,) = [each for each in "abc" if META in await led_by(each)]
