@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import json
 import random
 import weakref
@@ -245,6 +246,24 @@ def test_slow_clients_all_over_a_log_hold_little_and_miss_nothing(monkeypatch, b
 
     simulate(scenario, seed=0)
     assert 400_000 < max(sizes) <= SHARDS * 400_000
+
+
+def test_a_read_that_nobody_waits_for_is_closed_without_a_collection(monkeypatch):
+    monkeypatch.setattr(backlog, "_COMPANY_S", 0.0)
+    taken = []
+
+    async def scenario(world):
+        async with feed_after_the_ticks(world) as gateway:
+            wanted = gateway.feed.backlog(0, 0).load(backlog.Rider("west"), 0)
+            monkeypatch.setattr(shards, "_take", lambda *_: taken.append(wanted.cancel()))
+            await asyncio.sleep(5)
+            return [task for task in asyncio.all_tasks() if "_pump" in repr(task)]
+
+    gc.disable()
+    try:
+        assert not simulate(scenario, seed=0) and taken
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize("is_far", [True, False])

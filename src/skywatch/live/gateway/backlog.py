@@ -140,7 +140,8 @@ class Backlog:
         return parts
 
     def _leave(self, wanted: asyncio.Future[Load]) -> None:
-        read = self._waiting.pop(wanted).read
+        left = self._waiting.pop(wanted)
+        read, left.read = left.read, None  # a cycle would keep a cancelled read's log open
         if read and not any(want.read is read for want in self._waiting.values()):
             read.cancel()
 
