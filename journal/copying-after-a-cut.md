@@ -1,0 +1,96 @@
+# Copying replicas and the archive after a cut
+
+**Problem.** After a cut of 600 s in the whole `world`, the returned data centre's replicas took 96 to 161 s, and its archive 201 to 276 s. Its storing machines were mostly idle,
+and yet a link reached 3.6 Gbit/s. The aims are 60 and 120 s, at 3 Gbit/s for everything together.
+
+The figures of the whole are from one run at 866435e2, with seed 70001: replicas in 126 s, and the archive in 211.
+
+## What there is to copy, and the limit
+
+| on one storing machine, just before the repair | GB |
+| --- | --- |
+| reception logs, back to the oldest shard's checkpoint | 6.0 |
+| shards' logs, of which the cut is 3.6 | 4.5 |
+| checkpoints | 2.2 |
+
+So two returned servers need about 23 GB. The archive grew by 31 MB/s, which is 19 GB.
+
+| MB/s into the returned data centre, in the repair's first minute | over 20 ms | over 40 ms |
+| --- | --- | --- |
+| storage: about 45 of live writes, and the rest copies | 163 to 235 | 142 to 167 |
+| archivers | 96 to 148 | 43 to 139 |
+| scorers, ingest nodes and gateways, which read the nearest replica that is current | 50 to 170 | 20 to 45 |
+
+A link of 3 Gbit/s carries 375 MB/s. Live writes, new segments and the other readers take about 170 and 100 of that, which leaves 480 MB/s on the two.
+**The limits are therefore 48 s for the replicas, and 88 s for the archive behind them.** The earlier 14 and 41 s assumed links with no cap and no other traffic.
+
+## What JetStream's copy waits for
+
+This is from the source of nats-server 2.15.1, and agrees with the servers' logs.
+
+- Only a lane's leader gives a copy. Both returned servers fetch their own, so a byte can cross the link twice.
+- A donor has one window, `max_outstanding_catchup`, for all its lanes and receivers. It sends while no more than that is unanswered, and it cannot be changed while the server runs.
+  With our 4 MiB a donor gave about 95 MB/s over 40 ms, and 60 to 95 over 20 ms.
+- A receiver copies 32 lanes at a time, in no order. The archive's catalogue, of under 1 MB, waited 43 s for its turn.
+- Raft's own log is sent first, with 2 MB in flight for each lane and no common limit. That is the burst of the first two seconds.
+
+**So the copy lasts as long as the donor that leads the most.** The four donors gave 19, 21, 34 and 64 copies of lanes, and ended after 57, 63, 75 and 122 s.
+In a cut each writer brings its leaders into its own data centre, and of two servers that were equally near it took the first by name. It now takes its own home server.
+
+I had expected stalled copies to be the cause, as they were [on slow links](refilling-a-server.md). Each returned server logged four, and lost nothing by them.
+
+| option | outcome |
+| --- | --- |
+| **Even out the leaders** | Kept. At the same rates the busier data centre's two donors would have ended after about 70 s. That is a sum, and not a measurement. |
+| A window of 8 MiB | Not run. One window serves every distance. Six servers with a fourteenth of the bytes, on quiet cores, already fill the 20 ms link to the equal of 3.5 Gbit/s with 4 MiB. |
+| Let the keeper widen the window while the link has room, by sending acknowledgements of its own | Not built. The server ignores one for a lane with nothing in flight, so the keeper could not know what it had lent. Each also lowers the lag that the leader reports, by which `machines safe` counts. |
+| A wide window, with the acknowledgements barred from the routes and passed on by the keeper at a set rate | Not built. It would give an exact rate, and could back off. But no replica could then be copied without a working keeper. It is the next thing to try. |
+| Copy once across the link, and then from the near server | It would save two fifths of the bytes. The near server would have to lead the lane meanwhile, while it is the busiest of the six. |
+| Keep 20 s of receptions before a checkpoint, in place of 100 entries | It would save a twentieth, and takes slack from a change of engine. |
+
+**What stands in the way:** over 80 ms, two donors give about 105 MB/s by the same sum. So if an outer data centre is lost, its replicas still need about 110 s.
+
+### The return deposed leaders that had not leapt
+
+Six ingest logs lost the leader of the lane in use, two seconds after the repair. They were those with only one replica in the lost data centre.
+With four of five left, a writer keeps its leaders apart and never changes lanes, and [only an idle lane leaps](two-lanes.md). It now rests that lane for 8 s of each minute.
+
+| six servers 20 to 80 ms apart, 60 lanes, a fourteenth of the bytes; two runs each, in turn | before | after |
+| --- | --- | --- |
+| leaders deposed at the return | 11, 11 | 4, 3 |
+| copies given by the two donors at 20 ms; at 40 | 28 and 22, 32 and 18; 9 and 9, 11 and 5 | 23 and 27, 27 and 24; 8 and 9, 8 and 8 |
+| healthy after, s | 31, 30 | 30, 26 |
+
+Its writers ran on the storing machines, so its leaders were never as uneven as the whole's. Raft's 8 MB of log for each lane does not shrink with the scale either, so its times flatter.
+
+## The archive
+
+**It was meant to wait for the replicas, and did not.** An archiver asked the keepers once before each segment, and they take up to 3 s to say that they copy. By then each of eight had begun four segments,
+and was also fetching all of the last two minutes' at once. That was the burst over 3 Gbit/s. After the replicas it had only 150 MB/s, for both links together.
+
+Now each chunk of 1 MiB waits for the replicas, and is then paid for from a ration of 220 MB/s for its own link. A donor whose link is full seems busier, so the other link gets the next file.
+In simulation, with round trips of 20 and 80 ms, both links carry 0.8 to 1.1 of their ration. New segments keep their own pace of 30 MB/s.
+
+**Verdicts were filed apart from their receptions.** In a segment of the whole, the verdicts took 25 MB and the receptions 28, where a small cluster has 2.7 and 25.
+A full segment gave every shard the same number of ticks. A late shard has fewer and longer ticks, so it ran 10 s ahead of the others, and the segment took everybody's input up to there.
+Every other verdict then had to spell out its ids, and every reception its frame. Shards are now cut at the same time.
+
+**A stand-in copied segments that their holders were about to.** It waited 30 s from the listing, and writing took 17 s on average, and copying 6. Each segment was copied 2.6 times in place of twice,
+and each extra copy was dropped only after three archivers had read theirs again, which was 8% of the sampled archivers' time. A stand-in now waits 60 s. If a holder is stuck but still reports, trimming waits that much longer too.
+
+Not chosen: letting `status` pass while a segment has three copies in two data centres. That does outlast the same failures, but it would copy nothing sooner.
+
+## What storage's cores go on
+
+The 143 bytes of log reads in [the first table](where-the-time-goes.md) are gone. These are MB/s through the six servers with no fault, for 4.5 cores.
+
+| | MB/s | through sockets | needless |
+| --- | --- | --- | --- |
+| written to logs | 52 | 470, and 520 to disks | a third of the receptions were second copies |
+| read from logs | 90 | 90 | Little. Receptions are read 1.4 times, and shards' logs 2.6, by a standby and an archiver. |
+| relayed: the archive 111, excerpts 104, slices 80, reserves 23, the rest 28 | 346 | 690 | the archive's, as above |
+
+At 0.55 ns for a byte through a socket with TLS and 1.3 for one on a disk, that traffic's floor is 1.4 cores. The 0.6 in the tables is for three replicas and no relaying.
+Over half of the sockets' bytes are relayed, and only [connections between the nodes](messaging-cost.md#bulk-and-the-routes) would remove those.
+
+Caching the ranking of servers, and counting traffic without Prometheus, would save about 6% of a scorer's Python. Neither was done: a stale ranking sends requests to a dead server.
