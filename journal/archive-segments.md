@@ -159,7 +159,7 @@ thinned, and call it different. It now starts at the first checkpoint that needs
 ### How a segment is made
 
 1. One archiver *lists* it in the catalogue, a replicated ledger. That fixes its name, and its range
-   of entries in each log: each shard's next ticks, and the input that they used.
+   of entries in each log: each shard's next ticks, up to about the same time, and the input that they used.
 2. The first of its three holders that is free writes it and syncs it.
 3. The other two copy it, check it and sync it.
 4. Once two have it, and every segment before it, the logs are trimmed.
@@ -189,7 +189,7 @@ The metric `skywatch_archiving_seconds` has the time spent writing and copying s
 | failure | result |
 | --- | --- |
 | an archiver or machine is down | The next in line takes its work after 7 s. New segments still get three copies if three machines are left, and those move back when it returns. Its old segments have two copies until it returns, or is replaced or removed. |
-| an archiver is slow or stuck | A machine that `status` calls slow goes to the end of the line. Each next in line waits 30 s more for a segment that nobody is writing. After 2 minutes, a second archiver writes the oldest one too. |
+| an archiver is slow or stuck | A machine that `status` calls slow goes to the end of the line. Each next in line waits 30 s more for a segment that nobody is writing, and the first waits 60 s to copy one. After 2 minutes, a second archiver writes the oldest one too. |
 | only one archiver is left | Nothing is trimmed, and the logs grow. |
 | the archive is 5 minutes overdue, for any reason | `status` fails, with the age of the oldest unarchived entry. |
 | a machine is added or removed | Only the copies that it gains or had move. A copy is dropped once all three holders have checked theirs. A machine that is being removed keeps and serves all of its own until the others hold their shares. |

@@ -117,8 +117,8 @@ A crash can also part a store's description from its checksum, and the gate has 
 
 A server with an empty disk copies every lane from its leader, with at most 4 MiB in flight from
 each server. It is given no lane to lead until it has them all, and its machine's readers use the
-other servers meanwhile. The copy has no limit on its rate: at peak, links of 500 Mbit/s leave
-verdicts up to 5 s behind while it lasts.
+other servers meanwhile. The copy has no limit on its rate: see [what it waits for](copying-after-a-cut.md),
+and [what it costs on a narrow link](bugs/refill-holds-verdicts.md).
 
 ## Moving replicas
 

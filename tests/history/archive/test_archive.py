@@ -8,6 +8,7 @@ from io import BytesIO
 from types import SimpleNamespace
 
 import duckdb
+import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -293,6 +294,24 @@ def test_a_shard_with_fewer_ticks_does_not_take_the_input_away_from_the_others_v
 
     monkeypatch.setattr(_Shard, "tick", seldom)
     monkeypatch.setattr(planning, "MOST_TICKS", 10)
+    run(story, shards=2)
+
+
+def test_a_shard_whose_clock_is_ahead_is_archived_with_the_others(run, monkeypatch):
+    tick = _Shard.tick
+
+    async def ahead(shard, outcome, *arguments):
+        issued = outcome.issued + 1800 * shard.writer.name.endswith("1")
+        await tick(shard, msgspec.structs.replace(outcome, issued=issued), *arguments)
+
+    async def story(rig):
+        await asyncio.sleep(200)
+        segments = rig.segments()
+        assert len(segments) > 5 and segments[-1].through > rig.now() - 100
+        assert all(each.ends["shard-0-1"] >= each.ends["shard-0-0"] - 1 for each in segments)
+
+    monkeypatch.setattr(_Shard, "tick", ahead)
+    monkeypatch.setattr(planning, "MOST_TICKS", 7)
     run(story, shards=2)
 
 

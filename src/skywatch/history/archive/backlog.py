@@ -102,10 +102,8 @@ class Backlog:
         )
 
     async def are_replicas_coming(self) -> bool:
-        """From other data centres to this one. They fill its links, and its logs are read afar."""
+        """To this data centre, or lone machine. They fill its links, and its logs are read afar."""
         layout, bus = self._node.newest_layout, self._node.store.bus
-        if len(layout.datacenters) < 2:
-            return False
         async with self._asking:
             if _now() > self._asked_at + REPORT_S:
                 here = layout.places.get(self._node.machine)

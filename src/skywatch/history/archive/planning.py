@@ -29,6 +29,7 @@ _WORTH_A_SEGMENT: Final = 1.5e6  # receptions times seconds, so 50,000 in 30 s
 _LONGEST_S: Final = 90.0  # that even one reception waits to be listed
 _DUE_S: Final = (120.0, 3600.0)
 _DUE_GROWTH: Final = 4  # times the last segment's span, so that a stall under load soon shows
+_PLANNING_S: Final = 10.0  # a tick may be issued so long after `now`, while the logs are asked
 _FILLED: Final = 0.9  # so that a guess seldom overflows
 _MOST_ALERT_STEPS: Final = 20_000
 
@@ -49,6 +50,7 @@ class Planner:
     def __init__(self, facts: Facts, layout: Layout, before: Segment) -> None:
         self._facts, self._layout, self._before = facts, layout, before
         self.filled_s = math.inf  # how long the traffic that it planned took to fill a segment
+        self._cut_at = math.inf  # the earliest `issued` at which a shard's ticks are cut short
         self._shards = shards_of(layout, before.generation)
 
     async def plan(self, now: float, author: str, archived: int) -> Segment | None:
@@ -59,12 +61,8 @@ class Planner:
             *(self._last(shard.log, most + 1) for shard in shards),
             self._last(logs.ALERTS, _MOST_ALERT_STEPS),
         )
-        reach = await self._bounded(lasts, most)
-        unfinished = [
-            progress.issued
-            for shard, progress, last in zip(shards, reach.progress, lasts, strict=True)
-            if progress and reach.ends[shard.log] < last
-        ]
+        reach = await self._bounded(lasts, most, now)
+        unfinished = self._cut_at < math.inf
         sealed = all(progress and progress.successors for progress in reach.progress)
         waited_s = now - before.through
         worth_it = reach.receptions >= (
@@ -82,7 +80,7 @@ class Planner:
         )
         checkpoints = await self._checkpoints(reach, anchor, anchors_before)
         ends = reach.ends | model_ends | {logs.ALERTS: alerts}
-        through = min(now, max(unfinished, default=now))  # the others' next ticks come after it
+        through = min(now, self._cut_at)
         span_s = through - before.through if before.number else 0.0
         if reach.receptions and span_s > 0:
             self.filled_s = span_s * MOST_RECEPTIONS / reach.receptions
@@ -105,21 +103,22 @@ class Planner:
             most_ticks=reach.most_ticks,
         )
 
-    async def _bounded(self, lasts: list[int], most: int) -> _Reach:
+    async def _bounded(self, lasts: list[int], most: int, now: float) -> _Reach:
         """As far as fits. Each try reads a large entry of every log, so the first is a guess."""
         starts = [self._end(shard.log) for shard in self._shards]
         ticks = [min(last - start, most) for start, last in zip(starts, lasts, strict=True)]
         while True:
-            reach = await self._reach(ticks := await self._levelled(ticks, lasts))
+            reach = await self._reach(ticks := await self._levelled(ticks, lasts, now))
             if reach.receptions <= MOST_RECEPTIONS or max(ticks) <= 1:
                 return reach
             ticks = [min(count, reach.most_ticks) for count in ticks]
 
-    async def _levelled(self, ticks: list[int], lasts: list[int]) -> list[int]:
+    async def _levelled(self, ticks: list[int], lasts: list[int], now: float) -> list[int]:
         """No shard goes on much past the time at which another is cut short.
 
         A late shard has fewer ticks, so by their number it would run ahead, and take the input of
         all with it. A verdict that is filed apart from its receptions takes ten times the room.
+        A shard whose clock is ahead is left alone, or no log could be trimmed until its time came.
         """
 
         async def issued(name: str, count: int) -> float:
@@ -128,15 +127,16 @@ class Planner:
 
         async def cut(name: str, count: int, time: float) -> int:
             async def is_after(count: int) -> bool:
-                return await issued(name, count) > until
+                return await issued(name, count) > self._cut_at + self._layout.tick_s
 
-            return await bisect_numbers(1, count, is_after) - 1 if time > until else count
+            is_ahead = time <= now + _PLANNING_S and await is_after(count)
+            return await bisect_numbers(1, count, is_after) - 1 if is_ahead else count
 
         names = [shard.log for shard in self._shards]
         times = await asyncio.gather(*map(issued, names, ticks))
         ends = zip(names, ticks, lasts, times, strict=True)
         short = (time for name, count, last, time in ends if 0 < count < last - self._end(name))
-        until = min(short, default=math.inf) + self._layout.tick_s
+        self._cut_at = min(short, default=math.inf)
         return await asyncio.gather(*map(cut, names, ticks, times))
 
     async def _reach(self, ticks: list[int]) -> _Reach:
