@@ -27,6 +27,8 @@ class Group(NamedTuple):
     is_moving: bool = False  # to other machines, or to another size
     size: int = 0  # how many members it is meant to have
     stored_bytes: int = 0
+    end: int = 0  # the leader's last position
+    lagging: tuple[str, ...] = ()  # those that are behind, though they answer
 
     @property
     def members(self) -> list[str]:
@@ -41,12 +43,15 @@ class Group(NamedTuple):
         cluster, config, state = ((info or {}).get(it, {}) for it in ("cluster", "config", "state"))
         if not cluster.get("leader"):
             return None
-        sizes = config.get("num_replicas", 0), state.get("bytes", 0)
+        sizes = config.get("num_replicas", 0), state.get("bytes", 0), state.get("last_seq", 0)
         group = cls(machine_of(cluster["leader"]), [], [], "desired" in cluster, *sizes)
         for peer in cluster.get("replicas", []):
             # A silence of 0 means either never heard or heard this very moment.
             silent_ns, lag = peer.get("active", 0), peer.get("lag", 0)
             heard = silent_ns < _SILENT_NS and not peer.get("offline")
             close = peer.get("current") or (silent_ns and 0 < lag <= _BEHIND_RECORDS)
-            (group.current if heard and close else group.behind).append(machine_of(peer["name"]))
+            name = machine_of(peer["name"])
+            (group.current if heard and close else group.behind).append(name)
+            if heard and silent_ns and lag and not close:
+                group = group._replace(lagging=(*group.lagging, name))
         return group
