@@ -15,7 +15,7 @@
 | verdict p99, s | 1.26, 1.72, 1.20 | 1.40, 1.25, 1.23 |
 | processors' wait for the host, s | 8, 49, 2 | 44, 13, 39 |
 
-**The cluster takes about a tenth more.** Scorers and ingest are dearer on every seed. We have not divided that among [the status by place](status-by-place.md), the bounds on one address, and the search for stale stamps, which has since moved out of the engine.
+**The cluster takes about a tenth more.** Scorers and ingest are dearer on every seed. Later profiles account for [about two thirds of the scorers' share](scorer-cost.md#a-second-round-against-06), and for [some of ingest's](ingest-cost.md#a-fourth-round-the-main-thread). Little of it was won back.
 On the second seed the new learner took 0.5 cores more, which is what a second look costs there. We did not check that it took one. The watcher was not yet counted.
 
 ## Detection

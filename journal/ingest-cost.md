@@ -127,8 +127,16 @@ The spare is still parsed. Passing over only its frames that are no positions wo
 
 ## A fourth round: the main thread
 
-The aims were half the cost of a frame, and a main thread well under half a core, so that a host with half of its processor keeps up. **The first is missed altogether, and the second nearly.**
-In the whole `world` at 866435e2, ingest took 9.1 cores, and its busiest main thread 0.76. With the changes below but the last it took 9.8 and 0.59, on other hosts.
+The aims were half the cost of a frame, and a main thread well under half a core, so that a host with half of its processor keeps up. **The first is missed altogether. The main thread is at half a core, and not well under.**
+In the whole `world` at 866435e2, ingest took 9.1 cores, and its busiest main thread 0.76. At 57543dea it took 10.0 and 0.51, on other hosts.
+
+| `benchmarks.ingest`, side by side, cores | 24ade7bd | 866435e2 | now | its main thread |
+| --- | --- | --- | --- | --- |
+| `growth 12 once 0.4 12` | 0.184, 0.203, 0.213 | 0.181, 0.207, 0.215 | 0.182, 0.209, 0.212 | 0.160, 0.180, 0.181 |
+| `world 9 once 0.4 12`, which has a whole node's sockets | | 0.352 | 0.370 | 0.279 |
+| `world 18 twice 0.4 12`, which has too few in each node to share | | 0.399 | 0.408 | 0.368 |
+
+So the threads cost a node of `world` about 5%, and the savings in Python do not show. Nor does this benchmark show [what the cluster lost since 0.6](cost-against-0.6.md). It has no peers, and few connections come and go.
 
 That first profile gave reading 21%, classifying 10%, following feeds 9%, encoding 8%, spares 7%, holding them on the disk 6% and parsing 5%.
 
@@ -140,7 +148,7 @@ That first profile gave reading 21%, classifying 10%, following feeds 9%, encodi
 | Reports take the feeds from the roll, and walk no list of connections. | That was 3% of such a node, and new since 0.6. | the same |
 | No socket that has just given bytes is asked about a hole. | Asking was 2.8% of the node, and this spares only some of it. | `py-spy`, before |
 
-The main thread never waits for the second to start. If no core is free, it reads that half itself.
+Only the first two are large enough to see in a total. The main thread never waits for the second to start. If no core is free, it reads that half itself.
 
 ### What failed
 
@@ -165,7 +173,8 @@ The virtual machine has no counters of cycles or misses, so we could not tell wh
 Two threads could each take whole parts, and pass the shared tables in turn. We did not build that: they would wait for each other 200 times a second, and a starved host stops each core at different moments.
 
 **What stands in the way.** Reading is a third of a node on one machine. It costs 6 to 9 µs a socket, mostly in misses on the kernel's own structures, and the promised second allows no fewer reads.
-Intake is another third, and no part of it gave way. The next real saving is not to record a third of all receptions twice, as that run did with no fault: 4.0 million copies a second for 3.0 million.
+Intake is another third, and no part of it gave way. Half of all frames are a spare's, so only [not parsing those](spares.md#options) could approach the aim.
+One waste has gone meanwhile, which was to record a third of all receptions twice, as the run at 866435e2 did with no fault. That was 4.0 million copies a second for 3.0 million, and at 57543dea it was 3.2.
 
 ## A node that has fallen behind
 

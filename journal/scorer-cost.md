@@ -86,3 +86,39 @@ At [11 ns for a line that is fetched ahead](engine-speed.md), that is 120 ns, a 
 gathering rows 50, tracking 24, twins 18 and finding slots 16. The interpreter is now about 2% of this benchmark.
 
 Next we would have ingest sort each entry by aircraft. That would spare both scorers the sort, and let twins, slots and tracking share one pass.
+
+## A second round, against 0.6
+
+The aim was to win back [the tenth that the fixes cost](cost-against-0.6.md), and to go on towards 5.7 cores in `world`. **It won back about 1%.** The whole took 9.5 cores at 866435e2 and 9.0 at 57543dea, but that run had other hosts, and a fifth fewer copies.
+
+The benchmark had stopped working, on both releases. It saved a model's clocks without the guests that they link to, and the engine read far outside the table. It now saves what a calibrator does, and times seconds 45 to 65, when the clocks are learned.
+
+Processes that merely share a core finish at different times, and meet different noise: that misled us by up to a quarter. So these took turns tick by tick, on one core. Two runs, on different cores, in ns a reception of `growth`:
+
+| | 24ade7bd | 866435e2 | now | now, with huge pages for the heap |
+| --- | --- | --- | --- | --- |
+| grouping | 91, 102 | 97, 114 | 95, 112 | 97, 109 |
+| visits | 182, 197 | 183, 201 | 177, 198 | 174, 189 |
+| adopting a model | 56, 64 | 53, 72 | 60, 68 | 55, 56 |
+| routing | 20, 22 | 27, 30 | 26, 30 | 26, 29 |
+| all that a writer and a standby do | 542, 603 | 557, 635 | 550, 633 | 533, 595 |
+
+So about 4% of the tenth is here: grouping does more for each copy, and routing makes a GEOS point of each row. Profiles of a cluster give about 1% to the search for stale stamps, and 1 to 2% to the places that lack messages. We did not find the rest.
+
+| change | by itself |
+| --- | --- |
+| A message's copies are fetched ahead once one of them proves to have a twin. | With a third of `world`'s copies repeated two ticks later, grouping took 129 ns for 139. One load had been 12% of it, since a twin's first copy lies anywhere in a long block. |
+| Settling reads a byte for each receiver, and not its clock, to count the timed ones. Two more lines are fetched ahead. | Visits took 1 to 3% less. |
+| A model's rows are patched while their copy is in the cache. | 3 to 13 ns less in five pairs of runs, and 7 more in one. Adopting is bound by memory: 15 MB are copied, hashed and read again for 0.2 MB of changes. |
+| The reach around a square is worked out once for each row of the map, and neighbours are counted by a running sum. | For 20,000 squares, `within` takes 3.6 ms for 7.8, and `count_near` 4 for 41. They had held the interpreter for a sixth of its time in an overloaded cluster. |
+
+| not kept | why |
+| --- | --- |
+| Huge pages for the whole heap (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) | 3 to 6% less, above. In one pair of runs of `peak`, scorers took a tenth more memory, and noise hid any gain. |
+| Testing for a negative index with a branch, where Numba adds and selects | 2% of the engine and 1 to 2% of intake, for one more of Numba's private functions replaced. |
+| Finding a row's polygons by tiles of four degrees | Routing took about a third less. But 10,000 islands in a few tiles took 198 MB for a tick, which a test forbids. |
+
+**What stands in the way.** No instruction has 3% of a visit, and the engine runs twice. Outside it the cost is as flat: at `growth`'s shape with a tenth of its load, a scorer made 14,000 to 21,000 calls a second, and no Python function had 3% of its time.
+Asking for a slice costs about as much as decoding it.
+
+Ten minutes into `world`, a scorer holds 600 to 870 MiB. Its heap has 240 to 450 of that, and its largest table, which by its size is the memos, 145 to 230. We did not divide the heap, or lower either.
