@@ -16,7 +16,8 @@ def test_every_byte_comes_once_from_its_own_connection_as_others_come_and_go(way
     rng, feeders, far, sent, got = np.random.default_rng(0), Feeders(), {}, {}, {}
 
     def sweep():
-        swept = feeders.sweep()
+        still_open, swept = set(feeders), feeders.sweep()
+        assert set(swept.plain) == still_open
         assert swept.receivers.tolist() == sorted(each.sender for each in swept.plain)
         for each in swept.changed:  # as a batcher would
             got[each], each.unread = got[each] + each.unread, b""

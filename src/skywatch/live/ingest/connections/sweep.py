@@ -64,8 +64,9 @@ class _Plain:
     def refresh(self, places: list[int], changed: Collection[Connection]) -> None:
         """Look again at the connections in these places, and add or drop those that changed."""
         self.columns[places] = [*map(_columns_of, self.connections[places])]
-        if changed:
-            stays = ~np.isin(self.columns["id"], [*map(id, changed)])
+        stays = self.columns["file"] >= 0  # the last sweep closed those that it found ended
+        if changed or not stays.all():
+            stays &= ~np.isin(self.columns["id"], [*map(id, changed)])
             new = [each for each in changed if each.is_plain and not each.closed]
             columns = join([self.columns[stays], np.array([*map(_columns_of, new)], _PLAIN)])
             columns["unfinished"][len(columns) - len(new) :] = True  # so that they are handed over
