@@ -1,7 +1,7 @@
 # Streams that are behind, and sheets
 
 **Problem.** After a cut of ten minutes, [some streams never caught up](bugs/streams-never-catch-up.md). And with no fault the gateways took 5.3 to 6.4 cores, against a floor of 1.3.
-The aims were regional streams current in 120 s, worldwide ones well inside 600, and half of the steady cost. **The last is missed: it fell by a fifth.**
+The aims were regional streams current in 120 s, worldwide ones well inside 600, and half of the steady cost. **The first and last are missed, and the second is not shown.**
 
 ## What limited them
 
@@ -33,7 +33,38 @@ This replaced a Python call for each stream and tick, and three caches of pieces
 
 ## Figures
 
-Side by side on a busy EPYC, a regional gateway fell from 0.135 cores to 0.107, and one with a worldwide stream from 0.319 to 0.245.
+`python -m benchmarks.delivery` runs one gateway with 55 verdict streams, 55 alert streams and TLS, on a busy EPYC. Old is de4b812b.
+The changes came together, so only those in the next section were timed apart.
+
+| with no fault, side by side, once | cores: old | new | median wait, s: old | new |
+| --- | --- | --- | --- | --- |
+| `world` | 0.135 | 0.107 | 0.063 | 0.049 |
+| `worldwide` | 0.319 | 0.245 | 0.120 | 0.106 |
+| `peak`, three gateways | 0.184 | 0.169 | 0.033 | 0.031 |
+
+That includes a sign of life on alert streams each 0.375 s, in place of 0.25.
+
+| `worldwide-repair`: 60 s behind, in turn | old | new | starved, once: old | new |
+| --- | --- | --- | --- | --- |
+| regional streams current, s | 14.1, 14.8, 13.5 | 17.9, 10.1, 11.3 | 27.9 | 19.9 |
+| the worldwide one | 53.6, 42.3, 38.7 | 42.5, 31.1, 30.5 | not in 120 | 62.7 |
+| the main thread's ns a byte | 3.9, 3.4, 3.2 | 2.7, 2.4, 2.4 | 3.8 | 2.0 |
+| live streams' p99 from issue, s | 0.22, 0.22, 0.29 | 0.20, 0.36, 0.25 | 0.40 | 0.64 |
+| most memory, MB | 756, 858, 769 | 876, 874, 912 | 737 | 853 |
+
+No live stream was told `delayed` in any of these.
+
+**The whole `world`** ran once with this design, at 57543dea, which lacks the wait for company and the rising grades. It ended 300 s after the repair.
+
+| | before, in two runs | after |
+| --- | --- | --- |
+| gateways' cores with no fault; GiB | 5.3 and 6.4; 4.4 and 4.5 | 5.2; 3.3 |
+| regional streams current, on the six returned gateways | 100 to 400 s, in the first | 187 to 297 s on five. The sixth's host turned slow. |
+| MB/s of a gateway with only a worldwide stream behind | 120 to 270 | 165 to 205 |
+| its main thread's cores | 0.85 to 0.9 | 0.7 to 0.77 |
+
+Hosts differ by more than these gains. At that rate we reckon that a worldwide stream needs nearly 600 s.
+For their first 20 s the gateways read 21 MB/s and sent nothing, and the sixth did much the same after it had sent its clients away. That fits a first stream that runs off alone.
 
 ## What did not help
 
@@ -51,6 +82,8 @@ But the returned machines had about one core idle, which their ingest nodes want
 ## What stands in the way
 
 - **Each gateway decodes every tick whole,** to send a tenth to a quarter of it. That takes 1.0 ms a tick in a loop of its own, and two to three times that among a gateway's other work. Only a tick that is stored by place would cure it.
+- **A process stays at 1.0 to 1.2 cores,** with three threads at work, since Python is about 40% of it. The returned gateways' threads were also queued for a core for 0.4 to 1.0 s a second.
+  They decoded 20 to 50 MB/s of log, and 120 s needs about 55. So a second process is the next thing to try, on machines with cores to spare.
 - **The steady cost is flat.** With the verdicts' bytes left unsent, a regional gateway still took 0.087 cores of about 0.107. With no stream at all it takes 0.017, and its alert streams took 0.014.
   Python is still 36% of the samples, and its largest parts are decoding 30 answers a second, asking for them, and 280 polls. Each starts with a cold cache. The kernel, TLS and copying are 41%.
   Half would take a native server, and answers that need no decoding.

@@ -1,6 +1,6 @@
 # After a long cut, some streams never caught up
 
-Found by runs of the whole `world`. Ten minutes after a data centre's return, 46 of 2,000 streams were still behind: two worldwide ones, and 44 that shared a gateway with one of those.
+**Partly cured.** Found by runs of the whole `world`. Ten minutes after a data centre's return, 46 of 2,000 streams were still behind: two worldwide ones, and 44 that shared a gateway with one of those.
 In a later run the regional streams of six gateways took 100 to 400 s, and again two worldwide ones were not current in 600 s.
 `STARVED=1 python -m benchmarks.delivery worldwide-repair` shows it on one machine.
 
@@ -14,5 +14,7 @@ Reading the code showed more ways for one stream to hold up others, which the te
 - Each stalled client kept up to 96 MB.
 
 **Cure.** Threads decode and spell, convoys are graded by pace and read side by side, and operators take turns after live streams. [Streams that are behind](../streams-behind.md) has the design, the figures, and what is still slow.
+
+**Still open.** In one run of the whole, regional streams took 187 to 297 s, and three worldwide ones and one slow gateway's 45 were not current when it ended at 300 s. That is a matter of speed, so the benchmark shows it and no test does.
 
 **Tests.** tests/live/gateway/test_convoys.py. Those for a slow client, a short backlog, an operator with many streams, memory and the first to come back each fail with their rule taken out.
