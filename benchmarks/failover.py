@@ -12,6 +12,7 @@ import os
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
@@ -113,6 +114,14 @@ def restart_in_cut(stage):
         stage.restart(next(each for each in storing if each in stage.fleet.outside("dc2")))
 
 
+def cut_beside_slow(stage):
+    """The last data centre has one replica of some logs, on the machine that is starved."""
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(stage.starve, stage.fleet.within("dc3")[0], 0.3, 0.15, 25)
+        time.sleep(13)
+        cut(stage, "dc1", 12)
+
+
 def lose_two(stage):
     supervisors = [stage.fleet.ask_last(stage.fleet.within(each)[0]) for each in ("dc1", "dc2")]
     stage.mark("two machines die")
@@ -128,6 +137,7 @@ def lose_two(stage):
 FAULTS = {
     "cut-dispatcher": lambda s: cut(s, s.fleet.datacenter_of(s.on_duty("dispatcher")), 12),
     "cut-middle": lambda s: cut(s, "dc2", 12),
+    "cut-beside-slow": cut_beside_slow,
     "lose-two": lose_two,
     "restart-dispatcher": lambda s: s.restart(s.on_duty("dispatcher")),
     "restart-in-cut": restart_in_cut,

@@ -49,11 +49,12 @@ Nor did we drop the proof that both lanes are led, which costs 0.17 s. Without i
 
 At 79cdbe5f, with the standby but before steps were sent directly, the dispatcher's data centre was cut off. Its standby took over in the same tenth of a second as the scorers' did, and 92.4% of the 1,026 attacks of the first 5 s were alerted in 5 s.
 The same run alerted 91.3% of all its attacks in 5 s. An earlier one, whose dispatcher survived the cut, had 93.7% in the first 5 s. Seeds and hosts differ, so we cannot say what made the 65%.
+A third run, with everything here, had 83%. Its dispatcher took over in 1.0 s, but a storing host was slow, and [two shards waited for elections](slow-machines.md#wrong-guesses).
 
 ## What is left
 
 - A lost data centre holds an alert for up to 1.4 to 1.7 s after its tick (two cuts of the middle one, each with the dispatcher). Half of that is noticing the loss.
-- If a lane's leader dies with the writer, the takeover waits for an election, and comes after 2.6 to 3.7 s. That takes two machines, or a data centre while a [slow machine](slow-machines.md) elsewhere keeps a leader beside the writer.
+- If a lane's leader dies with the writer, the takeover waits for an election, and comes after 2.6 to 3.7 s. That takes two machines. A [slow machine](slow-machines.md) beside a lost data centre also makes a takeover late.
 - The wide attack was too much for five cores, so only one pair of runs finished, and it shows no gain overall.
 
 tests/live/delivery/test_takeover.py gates the takeover's time in simulation.

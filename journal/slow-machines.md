@@ -80,7 +80,11 @@ One run each, with each fault for 20 s:
 - **The relieved dispatcher took the duty straight back,** since its successor was still working off the backlog. It now waits 30 s. And no standby takes a duty from a live writer just after it has itself stalled.
 - **Adding looks up convicted too easily.** A machine that was woken 13 ms late, against a limit of 12, was called slow in a repair. A look that is barely slow now counts for half.
 
+- **Taking every lane off a slow machine made a later failover slow.** It may hold a data centre's only replica, and the lane then went beside its writer. In the whole `world` at 57543dea a storing host was slow when another data centre was cut off.
+  Two shards were taken over only after 3.8 and 5.7 s, as one of each one's lanes got a leader, and 83% of the first attacks were alerted in 5 s. So such a lane now stays, idle, if the slow part is the processor or the host.
+  With `cut-beside-slow`, that shard's takeover came after 1.3 s, and without the change after 3.3 s, in one run each. It has not been run at full size.
+
 ### What it costs
 
-A slow machine may hold a data centre's only replica of a lane. That lane is then led beside its writer, and losing the writer's data centre costs an election: 3.1 s to the takeover in the one case seen.
+A shard that has left a slow machine has that machine as its standby. In those two runs it took over 2.5 and 2.8 s after the cut, so the longest wait was still 5.8 s.
 More machines can be slow at once, so more can be healed away after ten minutes.

@@ -70,6 +70,43 @@ async def test_no_lane_goes_to_a_machine_that_is_no_better(links, moves):
     assert moves == {"x_a": "c1"}
 
 
+async def test_a_starved_machine_keeps_a_logs_lane_rather_than_send_it_away(links, moves):
+    links.slow = frozenset({"a1", "a2"})
+    await abdicate(links, Keeper([]), "a1", {"x_a": "a1", "z_ledger": "a1"}, is_urgent=False)
+    assert moves == {"z_ledger": "b1"}
+
+
+@pytest.mark.parametrize(
+    ("before", "slow", "after"),
+    [
+        ("c1 b1", "c1", "b1 c1"),  # the only replica there, which now idles
+        ("c1 b1", "b1", "c1 b2"),
+        ("c1 b1", "b1 b2 c1", None),
+        ("b1 a2", "c1", "b1 a2"),  # none is sent to it
+    ],
+)
+async def test_no_lane_is_led_beside_its_writer_just_to_spare_a_slow_machine(
+    links, monkeypatch, before, slow, after
+):
+    leaders = dict(zip("xy", before.split(), strict=True))
+
+    async def group_of(_links, lane):
+        return Group(leaders[lane], sorted({*SERVERS} - {"c2", leaders[lane]}), [])
+
+    async def move(_placer, _writer, lane, _source, target):
+        leaders[lane.name] = target
+
+    monkeypatch.setattr(placement, "group_of", group_of)
+    monkeypatch.setattr(Placer, "_move", move)
+    writer = Writer("log", [NatsLane(links, name) for name in leaders], [START, START])
+    writer.has_standby, links.slow = True, frozenset(slow.split())
+    for _ in range(4):
+        await (placer := Placer(links, Keeper([]))).improve([writer], "a1")
+    used, idle = (leaders[lane.name] for lane in writer.lanes)
+    assert writer in placer.placed and used not in links.slow
+    assert not after or {used, idle} == {*after.split()}
+
+
 async def test_a_writer_moves_no_lane_whose_majority_has_just_gone(links, monkeypatch):
     """The leader takes a replica for current until it has been silent for seconds."""
     moved = []

@@ -3,6 +3,7 @@
 Then no one machine's death leaves the log waiting for an election. A writer that has a standby
 keeps both leaders off its own machine, since a takeover needs both lanes. Any other keeps one
 there, which saves each entry a trip across the network. With data centres, read those for machines.
+There a takeover's wait for an election is worse than an idle lane on a slow machine, which stays.
 
 While only a bare majority of replicas is left, one more death would stop both lanes wherever they
 were led. So both are then led from beside the writer, and each entry crosses a long link once.
@@ -79,7 +80,10 @@ def next_move(
         beside = places.count(domain(machine))
         if not has_standby:
             beside = (not beside) + (machine not in leaders)
-        return sum(leader in slow for leader in leaders), -len(set(places)), beside, moves
+        ailing = sum(leader in slow for leader in leaders)
+        kept = sum(new == g.leader and new in slow for new, g in zip(leaders, groups, strict=True))
+        spared = min(kept, 1) if has_standby and domain(machine) != machine else 0
+        return ailing - spared, -len(set(places)), beside, ailing, moves
 
     best = min(product(*([group.leader, *group.current] for group in groups)), key=cost)
     return _towards(best, groups)
@@ -128,27 +132,28 @@ class Placer:
         if next_move([self._once_caught_up(group) for group in groups], *wish):
             return False
         local = groups[-1].leader == home and not writer.has_standby
-        nearer = self._distance_s(groups[-1].leader) < self._distance_s(groups[0].leader)
+        used, idle = (self._drawbacks(group.leader)[:2] for group in groups)
+        nearer = idle < used
         away = filter(self._is_in_a_datacenter, self._links.all.keys() & groups[0].behind)
         must_leap = any(self._links.all[name].is_gone for name in away)
         rest_s = _REST_S if local or nearer else _TURN_S
-        if (local or nearer or must_leap) and all(self._is_rested(it, rest_s) for it in lanes):
+        is_due = (local or nearer or must_leap) and all(self._is_rested(it, rest_s) for it in lanes)
+        if is_due or idle[0] < used[0]:
             self._change_to(writer, lanes[-1])
         return True
 
     async def _bring_near(self, writer: Writer, lanes: list[Lane], groups: list[Group]) -> bool:
         """The writer then uses each lane for a while, since only an idle one leaps."""
-
-        def drawbacks(name: str) -> tuple[bool, float, int]:
-            return name in self._links.slow, self._distance_s(name), self._turn(name)
-
-        nearest = [min([group.leader, *group.current], key=drawbacks) for group in groups]
+        nearest = [min([group.leader, *group.current], key=self._drawbacks) for group in groups]
         if move := _towards(nearest, groups):
             if self._is_rested(lanes[move[0]], _BRIEF_REST_S):
                 await self._move(writer, lanes[move[0]], groups[move[0]].leader, move[1])
         elif all(map(self._is_rested, lanes)):
             self._change_to(writer, lanes[-1])
         return not move
+
+    def _drawbacks(self, name: str) -> tuple[bool, float, int]:
+        return name in self._links.slow, self._distance_s(name), self._turn(name)
 
     def _could_elect(self, group: Group) -> bool:
         """If not, its leader had better stay: it resumes as soon as one more replica is back."""
@@ -219,17 +224,27 @@ class Placer:
         lane.leader = target
 
 
-async def abdicate(links: Links, bus: Bus, machine: str, leaders: Mapping[str, str | None]) -> bool:
+async def abdicate(
+    links: Links,
+    bus: Bus,
+    machine: str,
+    leaders: Mapping[str, str | None],
+    *,
+    is_urgent: bool = True,
+) -> bool:
     """Give up one lane of each log that this machine leads. Returns whether any had an heir.
 
     The nearest takes it. In the same data centre, that keeps the writer's placing.
+    Unless it `is_urgent`, only the writer moves a log's lane to another.
     """
 
     async def give_up(name: str) -> bool:
         log, lane = name.partition("_")[0], NatsLane(links, name)
         twins = {leader for other, leader in leaders.items() if other.startswith(f"{log}_")}
         group = await group_of(links, name)
-        well = links.all.keys() - links.slow
+        well, own = links.all.keys() - links.slow, links.domains.get(machine, machine)
+        if not (is_urgent or own == machine or name.endswith("_ledger")):
+            well = {each for each in well if links.domains.get(each) == own}
         heirs = well & {*group.current} if group and group.leader == machine else set()
         for heir in sorted(heirs, key=lambda m: (m in twins, links.all[m].distance_s, m)):
             if await _can_lead(links, bus, lane, machine, heir):

@@ -149,7 +149,10 @@ class Keeper:
                 if self.slowness.is_leaving and leaders.get(META) == self._machine:
                     await client.publish(_META_STEPDOWN, reply="nobody")
                 by_lane = {lane: leaders.get(group) for lane, group in lanes.items()}
-                return await abdicate(links, self._store.bus, self._machine, by_lane)
+                is_mild = self.slowness.judge.cause in ("host", "processor")  # for an idle lane
+                is_urgent = self.slowness.is_leaving or not is_mild
+                bus = self._store.bus
+                return await abdicate(links, bus, self._machine, by_lane, is_urgent=is_urgent)
         return False
 
     async def chatter(self) -> None:
