@@ -50,7 +50,7 @@ The two limits of a day, on a backlog's age and on a look's wait, became one of 
 
 ## Measured
 
-These are looks of 180 s in a fifth of `world`: 114 million receptions of 12,000 receivers, held in memory as log entries. `benchmarks/look_cost.py` stages the same, and we ran an earlier form of it on seed 4242.
+These are looks of 180 s in a fifth of `world`: 114 million receptions of 12,000 receivers, held in memory as log entries. `benchmarks/look_cost.py` stages the same, and we ran an earlier form of it on seed 4242. On seed 5151 it took 28 s for 40 aircraft, and also found 74 of 74.
 The machine was busy, so the counts are surer than the times. The row of 40 is three runs each, in turn, and the others are one.
 
 | aircraft | their receptions, millions | judged, millions: before; after | readings | processor seconds | peak, GiB |
@@ -77,7 +77,22 @@ Detection is as it was. This is `benchmarks/second_look.py` under stalls, with n
 | | `receivers=100 aircraft=400 clocks=useless --km 5 20 200` | 368 | 284; 284 | 159; 77 |
 | | `receivers=150 aircraft=400 copies=5` | 363 | 351; 351 | 71; 55 |
 
+### At full size
+
+These are two runs of the whole `world` with a cut of ten minutes, on other hosts and seeds. So they show only large changes.
+
+| the three learners | 866435e2 | 57543dea |
+| --- | --- | --- |
+| cores: steady; in the cut; in the repair | 1.24; 1.82; 1.16 | 0.48; 0.44; 0.82 |
+| GiB | 3.8; 10.2; 9.2 | 1.8; 2.1; 2.6 |
+| aircraft in the cold start's looks | 441 | 3, twice |
+| looks that ended | none of 3 | 5 of 6 |
+
 ## What stands in the way
+
+**A look from the archive takes minutes at full size, even for one aircraft.** The cold start's two took 19 and 29 s. Three later ones, at one aircraft each, took 136 to 203 s, and so were overdue.
+The last, at 140 aircraft, had not ended when the run did. Segments are fetched and decoded one after another, and we did not measure how much of that is waiting.
+One of the three was for a time before the load began, so something still dates two receivers' copies too early. Two ids of one radio would, but we did not trace it.
 
 **A look still judges about 30 times its own aircraft's receptions,** if they are scattered, since each hearer hears some twenty others. It takes about 3 µs for each of those: a third in the engine, nearly half in the calibrator, and the rest in packing and sorting.
 Thinning the others' messages would spare only the engine's part.
@@ -89,6 +104,8 @@ A receiver's uptimes are remembered only since their last break, so second copie
 A look at low priority is slow on a full machine. On three cores that a twentieth of `world` filled, one at 215 aircraft had not ended after 85 s, with a quarter of a core. The alarm showed that.
 
 `score` reaches back over only 20 million receptions, and does not say when a span was older.
+
+**A spoof that a backlog hid in part is still [cut short](bugs/backlog-spoof-cut-short.md).** A correction after `closed` would break the manual's promise that nothing follows it. What could be done within that promise is to widen an incident that is still open, and its spell in any case.
 
 ## The learner and the calibrators otherwise
 
