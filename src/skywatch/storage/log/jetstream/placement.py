@@ -33,11 +33,21 @@ _BRIEF_REST_S: Final = 1.5  # while the third replica is away, and so copies not
 
 
 async def group_of(links: Links, lane: str) -> Group | None:
-    """None if the lane has no leader."""
-    group = await _ask_leader(links, lane)
-    if group and group.behind:  # often only for a moment
-        await asyncio.sleep(_SECOND_LOOK_S)
-        return await _ask_leader(links, lane)
+    """None if the lane has no leader.
+
+    A server reports the lag of a copy that stalled for ever, if another leader then finished it.
+    So a replica that has the leader's last record is current, whatever is said of it.
+    """
+    first = await _ask_leader(links, lane)
+    if not (first and first.behind):
+        return first
+    await asyncio.sleep(_SECOND_LOOK_S)  # it is often only for a moment
+    if (group := await _ask_leader(links, lane)) and first.end:
+        for name in group.lagging:
+            is_linked = name in links.all and links.all[name].linked
+            if is_linked and await NatsLane(links, lane).fetch(name, first.end, 1):
+                group.behind.remove(name)
+                group.current.append(name)
     return group
 
 
