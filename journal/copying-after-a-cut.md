@@ -41,14 +41,12 @@ I had expected stalled copies to be the cause, as they were [on slow links](refi
 
 | option | outcome |
 | --- | --- |
-| **Even out the leaders** | Kept. At the same rates the busier data centre's two donors would have ended after about 70 s. That is a sum, and not a measurement. |
+| **Even out the leaders** | Kept. By a sum at the same rates, the copy would have ended after about 70 s. It has [yet to do so](#the-whole-again). |
 | A window of 8 MiB | Not run. One window serves every distance. Six servers with a fourteenth of the bytes, on quiet cores, already fill the 20 ms link to the equal of 3.5 Gbit/s with 4 MiB. |
 | Let the keeper widen the window while the link has room, by sending acknowledgements of its own | Not built. The server ignores one for a lane with nothing in flight, so the keeper could not know what it had lent. Each also lowers the lag that the leader reports, by which `machines safe` counts. |
 | A wide window, with the acknowledgements barred from the routes and passed on by the keeper at a set rate | Not built. It would give an exact rate, and could back off. But no replica could then be copied without a working keeper. It is the next thing to try. |
 | Copy once across the link, and then from the near server | It would save two fifths of the bytes. The near server would have to lead the lane meanwhile, while it is the busiest of the six. |
 | Keep 20 s of receptions before a checkpoint, in place of 100 entries | It would save a twentieth, and takes slack from a change of engine. |
-
-**What stands in the way:** over 80 ms, two donors give about 105 MB/s by the same sum. So if an outer data centre is lost, its replicas still need about 110 s.
 
 ### The return deposed leaders that had not leapt
 
@@ -79,6 +77,32 @@ Every other verdict then had to spell out its ids, and every reception its frame
 and each extra copy was dropped only after three archivers had read theirs again, which was 8% of the sampled archivers' time. A stand-in now waits 60 s. If a holder is stuck but still reports, trimming waits that much longer too.
 
 Not chosen: letting `status` pass while a segment has three copies in two data centres. That does outlast the same failures, but it would copy nothing sooner.
+
+## The whole again
+
+One run each, on other seeds and hosts, and with every other role's changes too.
+
+| | 866435e2 | 79cdbe5f | 57543dea |
+| --- | --- | --- | --- |
+| what it had of the above | nothing | the ration, and shards cut alike | also the leaders, and the stand-ins' wait |
+| replicas, s | 126 | 105 | 146 |
+| the archive, s; of them after the replicas | 211; 85 | 155; 50 | 191; 45 |
+| copies given by the two donors at 20 ms; at 40 | 19 and 34; 21 and 64 | 52 and 10; 47 and 27 | 1 and 46; 36 and 63 |
+| MB/s that archivers wrote with no fault; that storage relayed for them | 136; 111 | 110; 84 | 89; 63 |
+| archivers' cores with no fault; storage's | 3.8; 4.5 | 3.6; 4.6 | 3.2; 4.2 |
+| busiest link, Gbit/s | 3.6 | 2.9 | 2.6 |
+
+**The archive is now near its limit once it may begin, and the replicas are not.** Even leaders did not survive ordinary faults. In the second run a donor had been restarted in the cut.
+In the third, one was called slow 16 s before the repair and handed over all its lanes, and leaders do not move while a copy runs. Its neighbour then gave only 50 to 80 MB/s, with a third of its cores idle and the link half empty.
+
+**What stands in the way is the fixed window.** It must be small enough for two donors at 20 ms, and is then a third of what one donor needs. Over 80 ms it is worse: two donors give about 105 MB/s, by a sum.
+Only a window that follows the link's spare room can meet both aims, so the keeper's relay of acknowledgements is the next step.
+
+The first 10 to 15 s after a repair are late for another reason. The busiest donor then took two cores, which is its `GOMAXPROCS`, with 70% in the kernel, and grew by 1.3 GB.
+The likely cause is that it loads a block of 8 MB for every lane at once, beside Raft's burst. More threads for a machine that only stores were not tried.
+
+In the third run a reader also reported one returned replica as damaged, on both lanes of a reception log, as their copies ended. Its keeper found no damage.
+We infer that the copy had skipped records that were trimmed meanwhile, which the other returned server still showed.
 
 ## What storage's cores go on
 
