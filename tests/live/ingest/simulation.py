@@ -338,7 +338,9 @@ class Cluster:
         found["unjudged"] = [key for key in recorded if key not in judged]
         latest_first = np.sort(receptions, order="server_time")[::-1]
         logged = dict(zip(keys_of(latest_first), latest_first["server_time"], strict=True))
-        found["first time lost"] = [k for k, at in logged.items() if at > self.first_read[k] + 0.1]
+        found["first time lost"] = [
+            k for k, at in self.first_read.items() if logged.get(k, at) > at + 0.1
+        ]
         waits = self.seconds_in_memory().items()
         found["only in memory for over 1 s"] = [(key, s) for key, s in waits if s > 1]
         by_connection = Counter(zip(keys_of(receptions), receptions["connection"], strict=True))
