@@ -1,7 +1,7 @@
 # Getting rid of a cut's backlog
 
 After a cut of ten minutes in `world`, each of six nodes holds 200 million receptions, and survivors have recorded nearly all of them. Half of the nodes took 311 s to be rid of them, and in a later run 356 s. Two, and then four, had not ended in 600 s.
-The aim was 72 s for half and 120 s for the last, also on a host that has 60% of its cores. The limit is about 36 s.
+The aim was 72 s for half and 120 s for the last, also on a host that has 60% of its cores. The limit was put at 36 s.
 
 ## What held it up
 
@@ -42,14 +42,14 @@ A node also went through a cut of under ten minutes *in order*, unsifted and unp
 
     python -m benchmarks.backlog FOLDER 600 0.5 0.05
 
-One node of full size on two cores, with a real disk, and half of its thread taken by reading. 3% of its copies have the first time. To starve it, a real-time process took 4 ms of every 10 on each core. The host's load was 17 to 50, and each figure is one run.
+One node of full size on two cores, with a real disk, and half of its thread taken by reading. 3% of its copies have the first time. To starve it, a real-time process took 4 ms of every 10 on each core. The host's load was 17 to 50, and each figure is one run. "After" is 6e8ef72d.
 
 | | before | after |
 | --- | --- | --- |
-| 198 million are gone in | 143 s | 34 s (edd78fe0), RERUN_A |
-| the same, starved | 27 million left after 240 s | 90 s (6652f25d), RERUN_B |
-| seconds of the node's own thread; of all cores | 15; 23 | 1.6; 29 |
-| most memory, both nodes | 0.79 GiB | 0.65 to 0.83 GiB |
+| 198 million are gone in | 143 s | 25 s (34 at edd78fe0) |
+| the same, starved | 27 million left after 240 s | 80 s (90 at 6652f25d) |
+| seconds of the node's own thread; of all cores | 15; 23 | 1.0; 25 |
+| most memory, both nodes | 0.79 GiB | 0.86 GiB |
 | the survivor's receipts, which also cross the link | 308 MB of memory | 183 MB of disk |
 | starved: the latest commit after its entry's end | 1.55 s | 1.72 s |
 
@@ -72,6 +72,9 @@ With only the ledger, the asking and the unjudged copies (79cdbe5f, on quiet hos
 It showed a cost that the benchmark of one pair had hidden: **answering took 0.3 to 1 core of a survivor.** Six nodes each asked twice a second, sparse feeds' margins made every answer open several files, and each file was decompressed in pieces of 128 KB, with a wait for the interpreter's lock after each.
 A survivor now keeps the last 48 files open, and decompresses 4 MB at a time. A full answer takes 21 ms alone, against 33, and most of the rest is compressing it.
 
+Before that cure, but with the larger steps, the skipped read and the earned pace (57543dea), **half took 76 s and the last 86.** Each node kept only 0.6 to 5.5 million copies for their times, which is under 3%.
+No returned node was starved on purpose in either run, and the cheaper answers have not been run in the whole.
+
 ## What it costs, and what is left
 
 - A cut's first-read copies still pass through logs, slices and the archive. A node records at most 1.25 million a second, so one that read all 200 million first needs 160 s.
@@ -79,8 +82,10 @@ A survivor now keeps the last 48 files open, and decompresses 4 MB at a time. A 
 - An old parcel waits up to a second for sifting, where receivers are shared.
 - Two nodes that drain the same backlog at once both record it. Before, the slower dropped a little. Between this release and 24ade7bd, a backlog is recorded whole.
 - A feed that comes over a minute late, to a node that is otherwise up to date, finds no receipts. Before they lay on the shelf for 20 minutes.
+- The rig's `datacenters --machines 3 --lost 60 --uneven --world medium --seed 7302 dc2-is-cut-off` lost no reception and no first time. It broke five promises, about `lost` and a needless `delayed`, and so did the code from before this work.
+  Only with this work it also had 19 late verdicts among 15,441 before the cut. Neither is traced.
 - Feeds with no counter, and reads in which one connection lacks a frame, are still recorded twice.
 - A cut of 40 minutes passed in the simulation, with a few receptions. At full size a node would need 20 GB of disk, and it refuses feeders once it has used half of what was free. Walking 12,000 parcels takes 6% of its thread.
 
 Tests: tests/live/ingest/test_long_backlogs.py runs whole nodes through random cuts, with crashes, stops and freezes around the repair, feeds with no counter, and connections that stall, redial and lack frames.
-It checks that every reception is recorded, has a copy that is judged, and keeps its first time. SWEEP
+It checks that every reception is recorded, has a copy that is judged, and keeps its first time. It passed on 160 fresh seeds, and on 140 more with the last change.

@@ -1,6 +1,6 @@
 # Large clusters record both connections' copies
 
-**Cured** in simulation, first by [spares](../spares.md) and then by letting the faster node lead. It cost bytes and cores, and no answer. The first table is from before both.
+**Cured** where one path is steadily the faster: first by [spares](../spares.md), and then by letting that node lead. It cost bytes and cores, and no answer. The first table is from before both.
 
 **Cause.** A receipt comes once the first node's entry has ended and is committed. With over 16 pairs of ingest node and shard, entries end every 0.4 s, and with over 200 every 0.6 s. A second copy may wait only 0.8 s, since
 [a longer wait lost receptions](waiting-copy-lost.md). So many copies, or all, are in an entry before their receipt comes. Backlogs are still dropped.
@@ -21,7 +21,7 @@ How often a reception is recorded in the tests' simulation (20 s; seeds 0, 101 a
 Only the earlier is needed, and the first node cannot know that in time. The whole `world` recorded about 1.05. Reading spares' sockets before the others' is untried, and could not help that simulation, whose nodes read at one instant.
 There the node with the slower path is first for half of the receivers.
 
-It was far worse on starved hosts. A node that reads over 0.1 s late leaves its partner's copies with the first times, so both are recorded. Two nodes that shared one busy process recorded 1.07 to 1.49, and the whole at 866435e2 recorded 1.33.
+It was far worse on starved hosts. A node that reads over 0.1 s late leaves its partner's copies with the first times, so both are recorded. Two nodes that shared one busy process recorded 1.07 to 1.49, and the whole at 866435e2 recorded 1.3.
 
 **The faster leads.** I had thought that the two must agree, but a receipt already carries its maker's rank, and a node waits only for a higher one. So a spare counts its reads that had first-read copies, less twice those that had later ones.
 At three it claims a higher rank, and stops waiting. The other node then becomes the spare by the old rule, even if it runs 24ade7bd. A new claim outranks an old one, so the lead can pass back. Even jitter counts downwards, and swaps nothing.
@@ -35,6 +35,9 @@ Copies recorded from 20 s on, with three nodes in three data centres and entries
 | 0, 20, 60 | 1.105 | 1.000 |
 | 0, 50, 100 | 1.167 | 1.000 |
 | 0, 300, 100 | 1.358 | 1.000 |
+
+In the whole, with no fault, the nodes recorded 3.18 million a second of 3.0 (57543dea), against 3.22 million on other quiet hosts just before this cure. So the whole has not shown what it gains on starved ones.
+The lead was uneven there: one node recorded 325,000 a second, and another 8,000.
 
 A swap records a second or so of that receiver twice. A node with the faster paths, or the more time, may now record all that it hears. Where the lead changes from read to read, the first-read copies are still recorded twice.
 

@@ -1,6 +1,6 @@
 # With two connections at peak, one fault could leave the cluster behind for good
 
-**Open.** Found by the fault rig. Each known cause is treated, [a cut's backlog](../asking-for-receipts.md) and the pace among them, but the cures have not been shown at peak. A late second copy opened a message and searched history, which
+**Open.** Found by the fault rig. Each known cause is treated, [a cut's backlog](../asking-for-receipts.md) and the pace among them, and in the whole `world` backlogs now end in 86 s. The cures have not been shown at peak on full cores. A late second copy opened a message and searched history, which
 nearly doubled a shard's work.
 
 It is now dropped as it is taken in. My wrong guess was that this would be enough: unpacking a page for each copy still cost 1,064 ns, against
