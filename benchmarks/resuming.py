@@ -107,6 +107,8 @@ async def verdicts(store: Store) -> None:
     async def resume_all(clients: int, behind_s: int) -> None:
         feed, began = Feed(node), time.process_time()
         feed.rings = [Ring(ticks) for _ in range(load.shards)]
+        for shard in range(load.shards):
+            feed.backlog(0, shard).end = ticks
         sent = await asyncio.gather(*(resume(feed, o.id, behind_s) for o in operators[:clients]))
         print(f"  {(time.process_time() - began) / sum(sent) * 1e6:.1f} us of CPU a verdict")
 

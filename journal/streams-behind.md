@@ -12,7 +12,7 @@ A run of the whole `world` at 866435e2 counted each returned gateway's bytes and
 | regional streams, on five machines | 25 to 57 | 50 to 140 | 1.0 to 1.1 | 0.6 to 0.75 |
 | only a worldwide one, on three | 15 to 30 | 120 to 270 | 1.0 to 1.1 | 0.85 |
 
-The logs grow by 8 MB/s. I had expected the links to matter, but a gateway took at most 14 MB/s from other data centres: the near replica serves as it is refilled.
+The logs grow by 8 MB/s. I had expected the links to matter, but a gateway took at most 20 MB/s from other data centres: the near replica serves as it is refilled.
 So regional streams wait for the decoding of whole logs, and worldwide ones for the main thread.
 
 ## The design
@@ -53,6 +53,9 @@ That includes a sign of life on alert streams each 0.375 s, in place of 0.25.
 | most memory, MB | 756, 858, 769 | 876, 874, 912 | 737 | 853 |
 
 No live stream was told `delayed` in any of these.
+
+The wait for company has a price. `python -m benchmarks.resuming` now takes 3.9 to 4.4 s for one client that is 120 s behind at `peak`, of which 2 s are that wait, and 8.1 to 8.5 s for twenty.
+On a quieter host at 62415176 they took 1.6 to 1.8, and 4.6 to 5.1.
 
 **The whole `world`** ran once with this design, at 57543dea, which lacks the wait for company and the rising grades. It ended 300 s after the repair.
 
