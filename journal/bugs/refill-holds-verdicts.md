@@ -44,5 +44,16 @@ tests/history/archive/test_spreading.py. It is expected to fail. The held verdic
 
 **Not tried.** A machine that copies could count as [slow](../slow-machines.md), so that no duty returns to it meanwhile. That would also send its feeders away after every short catch-up, and needs runs at peak to judge.
 
+**With the whole product,** three machines carried half of peak on links of 200 Mbit/s, and one came back empty, to 390 MB of replicas and 105 of archive. These are single runs on five shared cores.
+
+| | the worst 10 s p99, s | `status` passed after, s |
+| --- | --- | --- |
+| 24ade7bd | 5.9 | 140, with 61 stalled copies |
+| with the archive copied beside the replicas | 3.7 | not in 124 |
+| with the archive waiting for the replicas, as now | not kept; 6.8 | [never](stalled-copy-is-behind-for-ever.md); once that was cured 116, with 45 stalled copies |
+
+So it is not cured, and waiting showed no gain for verdicts. Storage alone did not show it on 250 Mbit/s: followers on the empty machine waited 0.34 s at most, for entries of 50 KB.
+The cure that is left is a window that the keeper can narrow, as [after a cut](../copying-after-a-cut.md) it must widen it.
+
 **With five replicas** the routes that a copy fills are ones that no majority needs. In `benchmarks/repair.py`, a tick's commit took 0.34 s at most while a data centre copied.
 In the whole `world` the copy took 1.0 to 1.8 Gbit/s of each link, for 130 s, and verdicts fell further behind meanwhile. [Several causes](../small-repairs.md) other than the copy were found there.
