@@ -7,8 +7,9 @@ import msgspec
 from skywatch.cluster.health import POSTER
 from skywatch.cluster.node import Node
 from skywatch.live.delivery.poster import ASKED_EVERY_S, Greeting
-from skywatch.live.delivery.watcher_link import Processes
+from skywatch.live.delivery.watcher_link import Ask, Processes
 from skywatch.live.delivery.webhooks import Failing, show
+from skywatch.storage.log.duty import BEAT_S, SILENT_BEATS
 
 HUNG_S = 60.0
 """One that takes longer to answer is replaced. Its first answer may have to wait for storage."""
@@ -33,14 +34,28 @@ class Posters(Processes):
         return await super().prepare()
 
     async def post(self, node: Node) -> None:
-        """One poster's time on duty."""
+        """One poster's time on duty. It ends if this process sleeps long enough to be deposed.
+
+        A successor may have posted newer things meanwhile, and a new poster reads what was sent.
+        """
         while not self.is_wanted():
             await asyncio.sleep(ASKED_EVERY_S)
+        clock = asyncio.get_running_loop().time
         try:
             async with self.next() as ask:
+                awake_at = clock()
                 while True:
-                    async with asyncio.timeout(HUNG_S):
-                        show(node, msgspec.json.decode(await ask(b""), type=Failing))
-                    await asyncio.sleep(ASKED_EVERY_S)
+                    async with asyncio.timeout(HUNG_S), asyncio.TaskGroup() as group:
+                        answer = group.create_task(_asked(ask))
+                        while not answer.done():
+                            await asyncio.sleep(ASKED_EVERY_S)
+                            if awake_at + SILENT_BEATS * BEAT_S < (awake_at := clock()):
+                                answer.cancel()
+                                return
+                    show(node, answer.result())
         finally:
             show(node, {})
+
+
+async def _asked(ask: Ask) -> Failing:
+    return msgspec.json.decode(await ask(b""), type=Failing)
