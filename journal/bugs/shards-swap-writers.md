@@ -11,6 +11,9 @@
 
 **What it costs.** A writer that sends heartbeats but is stuck in one tick keeps its shard 3 s longer. One that is silent is replaced as soon as before.
 
+**What it uncovered.** After a start that moves cluster time, a writer waits for the calibrator's first version, and gave up after 5 s. A needless swap had been starting that wait again, and without it a calibrator that began 5 s late came too late.
+The wait is now 10 s. Only such a start with no calibrator pays for that. test_wrong_time.py shows it.
+
 **What is left.** One long tick after light ones still moves the duty, since the standby cannot know what it costs until it is committed. That move now spoils nothing.
 
 **Tests.** `test_ticks_that_are_heavy_for_every_scorer_move_no_duty` and `test_a_writer_with_long_ticks_is_relieved_between_two` in tests/live/scoring/test_progress.py.

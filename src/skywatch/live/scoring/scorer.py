@@ -47,7 +47,7 @@ from skywatch.storage.log import Log, Trimmed, Writer
 IDLE_TICK_S: Final = 30.0
 """A shard with nothing to judge commits only this often, since every commit is synced to disk."""
 _POLL_S: Final = 0.01
-_CALIBRATOR_WAIT_S: Final = 5.0
+_CALIBRATOR_WAIT_S: Final = 10.0
 _LOG_EVERY_S: Final = 60.0
 
 _VERDICTS = Counter("skywatch_verdicts", "Verdicts that this scorer committed", ["verdict", "late"])
