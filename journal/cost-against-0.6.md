@@ -18,6 +18,24 @@
 **The cluster takes about a tenth more.** Scorers and ingest are dearer on every seed. Later profiles account for [about two thirds of the scorers' share](scorer-cost.md#a-second-round-against-06), and for [some of ingest's](ingest-cost.md#a-fourth-round-the-main-thread). Little of it was won back.
 On the second seed the new learner took 0.5 cores more, which is what a second look costs there. We did not check that it took one. The watcher was not yet counted.
 
+## After the work on speed
+
+The same command on seeds 77201 to 77203, each followed by `bench peak --set duration_s=50 --set quiet_s=25 --set other_frames=6`. The two commits ran in turn, and no answer was wrong or missing.
+
+| | 24ade7bd | 2dbf95f5 |
+| --- | --- | --- |
+| `growth`: cores | 13.46, 10.79, 8.58 | 10.73, 8.64, 10.70 |
+| its scorers | 5.06, 3.87, 3.38 | 4.31, 3.41, 4.34 |
+| its ingest | 3.01, 2.46, 2.16 | 2.71, 2.16, 2.73 |
+| its learner | 0.87, 0.97, 0.10 | 0.09, 0.16, 0.09 |
+| its storage | 1.44, 1.20, 0.91 | 1.16, 0.90, 1.15 |
+| its memory, GiB | 19.2, 18.0, 17.5 | 18.2, 18.4, 18.1 |
+| `peak`: cores | 2.69, 2.33, 2.58 | 2.61, 2.51, 2.45 |
+| its memory, GiB | 4.0, 4.0, 4.1 | 4.2, 4.1, 4.2 |
+
+**These runs cannot tell the two apart.** The host's own speed varied by a half, as storage shows, whose work is the same. For each of its cores, scorers took 3.2 to 3.7 in 0.6 and take 3.7 to 3.8, so they are probably still a little dearer.
+What does show is that the learner no longer takes a needless look after the start.
+
 ## Detection
 
 24ade7bd and 5c3e2e8f scored the same fresh worlds.

@@ -310,3 +310,93 @@ Cores are 2.6 times their floor. The causes under the second table stand, but fo
 - **The cut's first instant.** 99.7% of its jumps had a suspect verdict at an operator in 5 s, but a third of the alerts took 5 to 6 s. So the alerts' own failover is next.
 - **A catching-up gateway is full,** at 1.0 to 1.1 cores, half of it in sending.
 - **The benchmark's clients leave too soon** to judge a backlog that brings no verdicts and no `delayed`. They left with 310 million receptions waiting.
+
+## The fourth table, from 866435e2 to fa7736ae
+
+    skywatch bench world --near --set seed=70001 --set quiet_s=60 --fault cut-off --fault-after 100
+
+Four runs, on seeds 70001 to 70004, with the machines, links and 12 shards as above. **We took the hosts as they came,** so processors and stolen time differ from run to run, and no gain of a tenth in cores can be read from them.
+The first watched 600 s after the repair, and the others 270 to 300. From the second on, the active dispatcher was in the data centre that was cut off, and every aircraft's verdicts were counted: about 60 million messages a run.
+The storing machines kept their archive on a second volume. The four took about 370 core-hours.
+
+| run | new in it |
+| --- | --- |
+| 866435e2 | nothing for speed |
+| 79cdbe5f | [receipts by stretch](asking-for-receipts.md), a hot standby dispatcher, [handovers](orderly-stops.md), the archive's steady refill, and [an even plan](spreading-the-work.md). A storing machine was restarted in this cut. |
+| 57543dea | first copies left unjudged, [convoys](streams-behind.md), [cheaper looks](cheaper-looks.md), [steps over the bus](alerts-through-a-cut.md), and [reading on two cores](ingest-cost.md) |
+| fa7736ae | [no swaps in vain](bugs/shards-swap-writers.md), cached receipts, lanes kept apart from their writers, and streams that wait for company. Its cut came at 120 s. |
+
+### Against the target
+
+| | wanted | 866435e2 | 79cdbe5f | 57543dea | fa7736ae |
+| --- | --- | --- | --- | --- | --- |
+| attacks alerted in 5 s: the cut's first 5 s; the whole cut | 93% | 94; 93 | 92; 92 | 83; 91 | 99; 93 |
+| periods of 10 s with a p99 over 5 s | 0 | 23 of 130 | 10 of 97, 3 of them the restart's | 5 of 100 | 7 of 96 |
+| the longest wait after a restart in the cut, s | 8.6 and 5 | | 19.6 | | |
+| replicas, s | 60 | 126 | 105 | 146 | 161 |
+| the archive, s | 120 | 211 | 155 | 191 | 146 |
+| backlogs: half; the last, s | 72; 120 | 356; not in 600 | 140; 165 | 76; 86 | 91; 266 |
+| streams current: 90%; the last, s | all in 600 | 158; not in 600 | 192; not in 270 | 204; not in 300 | not in 300; not in 300 |
+| `status` passes, s | 120 | not in 600 | 200 | 226 | 221, and a backlog until 266 |
+| busiest link, Gbit/s | 3 | 3.6 | 2.9 | 2.6 | 3.5 |
+| most memory, GiB | 70 | 105 | 101 | 98 | 99 |
+| cores with no fault | 28 | 36.5 | 37.4 | 35.2 | 34.8 |
+| missing, doubled or misordered; false incidents | none | none of the timed | none | none | none |
+| the most that a host stole, in any phase | | 42% | under 12% | 41%, of one that stored | 51% |
+
+**The last run had the slowest hosts, and two things in it are untraced.** Fewer than half of its streams were counted as current in 300 s, with `delayed` in 86% of statuses against about 50% before. And its longest wait was 244 s.
+It had no late period after the repair, and 14 takeovers by a quicker standby, against 44 and 27. Its replicas' first copy ended at 106 s.
+
+At 3 Gbit/s [the limits](copying-after-a-cut.md) are 48 s for the replicas and 88 s for the archive.
+
+### The machines' time, and one verdict
+
+These are of the last run: steady; cut; repair.
+
+| percent | computing | in the kernel | network interrupts | waiting for a disk | stolen by the host | idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| 18 that compute | 32; 33; 44 | 9; 9; 11 | 3; 2; 3 | 0; 0; 0 | 10; 8; 9 | 45; 48; 33 |
+| 6 that store | 14; 13; 18 | 14; 11; 17 | 3; 3; 4 | 4; 3; 5 | 10; 7; 9 | 55; 64; 47 |
+
+| role | cores | GiB | floor, cores |
+| --- | --- | --- | --- |
+| ingest | 9.4; 9.5; 10.9 | 11.4; 14.6; 16.9 | 4.2 |
+| scorer | 9.2; 8.5; 10.8 | 13.6; 19.0; 23.0 | 5.7 |
+| gateway | 4.9; 5.6; 9.2 | 3.9; 4.6; 6.8 | 1.3 |
+| storage | 4.3; 3.4; 5.4 | 6.1; 6.5; 13.1 | 1.4 |
+| archiver | 3.3; 2.9; 4.5 | 5.4; 5.6; 6.8 | 2.3 |
+| calibrator | 1.4; 1.3; 1.4 | 4.4; 5.5; 5.3 |  |
+| learner | 0.9; 0.9; 2.0 | 2.1; 2.8; 3.7 |  |
+| all, with the rest | 34.8; 33.9; 46.1 | 52.4; 64.3; 81.4 | 15 |
+
+| seconds | typical | slowest 1% | limit |
+| --- | --- | --- | --- |
+| `feed` | 0.26; 0.22; 0.23 | 0.39; 0.35; 0.36 | as above |
+| `backlog` | 0.03; 0.02; 0.03 | 0.02; 0.46; 2.00 | as above |
+| `log` | 0.24; 0.26; 0.26 | 0.24; 0.57; 0.42 | as above |
+| `queue` | 0.14; 0.21; 0.27 | 0.16; 2.16; 0.71 | as above |
+| `order` | 0.00; 0.00; 0.00 | 1.08; 0.14; 0.56 | as above |
+| `engine` | 0.09; 0.08; 0.09 | 0.09; 0.16; 0.20 | as above |
+| `commit` | 0.08; 0.12; 0.09 | 0.11; 0.48; 0.15 | as above |
+| **from transmission to the operator** | 1.12; 1.33; 1.36 | 2.95; 8.54; 3.56 | 0.25; 0.35 in the cut |
+
+| seconds after the repair | half | 90% | last |
+| --- | --- | --- | --- |
+| shards on time | 0 | 150 | 150 |
+| backlogs | 91 | 266 | 266 |
+| replicas | 101 | 161 | 161 |
+| the archive | 141 | 146 | 146 |
+| any problem in `status` | 111 | 201 | 221 |
+| streams current | not in 300 | not in 300 | not in 300 |
+
+### What stands in the way
+
+- **The replicas wait for JetStream's one window** of 4 MiB a server, and the archive and `status` wait for them. The storing machines are half idle meanwhile. [A window that the keeper sets](copying-after-a-cut.md) is next.
+- **The repair's first 20 s.** In two of the first three runs, 12 or 13 ingest nodes had no write taken in time for 10 to 15 s. The likely cause is Raft's burst to the returned replicas.
+- **A restart beside a lost data centre** takes the majority away for 8.6 s, and [catching up](orderly-stops.md) takes longer than that.
+- **Alerts in 5 s have no slack.** Only 96 to 97% of attacks are alerted even in 30 s, and the cut adds 0.3 s to each verdict.
+- **Memory** is mostly scorers, at 29 GiB, and returned storage servers, at up to 7 GiB each. Neither is traced.
+- **Streams.** [Each gateway decodes every tick whole](streams-behind.md), in one process of about 1.1 cores.
+- **Cores.** No role has a hot spot left that we could halve. Four rewrites of [ingest's](ingest-cost.md) failed, and [scorers'](scorer-cost.md) gained a few per cent. Only the learner fell, from 1.2 cores to 0.5.
+
+Not run: 5 million receptions a second, a cut of 40 minutes at full size, two machines that take feeders lost together, and all 2,000 streams reconnecting.

@@ -184,3 +184,5 @@ Its answers are in [where the time goes](where-the-time-goes.md).
 Since the third table, statuses go by place, spells have a process of their own, and the engine holds messages for slow feeds. None of that has met the whole.
 What do they cost there, what does each role's time go on at full size, and how much of the table in [where the time goes](where-the-time-goes.md) does each new design of the repair win?
 One machine holds only 0.4 of the load and has no distance, so this needs the same 24 machines, and two small ones for the timed clients. We take the hosts as they come, and choose none.
+
+Its answers are [the fourth table](where-the-time-goes.md#the-fourth-table-from-866435e2-to-fa7736ae).

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, and what was tried.
 
 ## Open
 
+- [archive-looks-take-minutes](archive-looks-take-minutes.md): At full size, a second look that reads the archive takes minutes
 - [backlog-spoof-cut-short](backlog-spoof-cut-short.md): Where a backlog hides one end of a spoof, its alerts leave that part out
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
 - [cold-drag-is-clean](cold-drag-is-clean.md): In a regional drag at a cold start, some aircraft are `clean` beyond their resolution
@@ -19,12 +20,12 @@ One file for each: how it showed, its cause, and what was tried.
 - [flicker-missed](flicker-missed.md): Without counters, a spoof that flickers was seldom alerted
 - [flushing-feeds-convict](flushing-feeds-convict.md): Feeds with no counters that are all written every 2 s convict honest aircraft
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
+- [frozen-poster-passes-status](frozen-poster-passes-status.md): `status` on another machine passes while the poster is frozen
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
 - [honest-drifts-alerted](honest-drifts-alerted.md): Honest aircraft are alerted as drifting, where clocks are cheap or hearers few
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
 - [late-victim-after-event-until](late-victim-after-event-until.md): An event gains a victim a minute after its own end
 - [lone-counter-never-sent](lone-counter-never-sent.md): No message of an area's only counter has `time_basis: sent`
-- [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
 - [long-spoof-two-incidents](long-spoof-two-incidents.md): A spoof that takes two looks gets two incidents, or is cut short
 - [manoeuvres-open-jamming](manoeuvres-open-jamming.md): Trainers that mask their own antennas open events of jamming
@@ -38,24 +39,28 @@ One file for each: how it showed, its cause, and what was tried.
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [removal-awaits-lost-disk](removal-awaits-lost-disk.md): A disk that is lost just as a server is removed can leave the servers without a leader
-- [second-look-trickles](second-look-trickles.md): A regional spoof that a backlog hid is alerted at a few aircraft a second
-- [second-looks-lapse](second-looks-lapse.md): A second look that waits for a day is never taken
+- [rescore-differs-round-a-stop](rescore-differs-round-a-stop.md): `rescore` by the same release changes over 1% of verdicts near a start or a stop
+- [revised-alert-loses-callsign](revised-alert-loses-callsign.md): An alert that follows a revision can have no callsign, though the aircraft has one
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [shared-address-is-degraded](shared-address-is-degraded.md): Two aircraft with one address can be listed as degraded
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
+- [sifted-backlog-invents-spells](sifted-backlog-invents-spells.md): A sifted backlog joins or invents spells of no fix
 - [silence-opens-area-event](silence-opens-area-event.md): Unrelated spoofs become an event when their region's feeds fall silent
+- [slow-export-of-one](slow-export-of-one.md): One aircraft's verdicts, and a worldwide month's totals, were slow
 - [spoof-ends-at-arrival](spoof-ends-at-arrival.md): A spoof that waited in queues is said to have lasted until one of its messages arrived
 - [spoofer-called-jamming](spoofer-called-jamming.md): One aircraft's own fault turns a spoofer's event into `jamming`
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
 - [starved-clock-understates](starved-clock-understates.md): Clocks that learn from few aircraft can be further apart than they state
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
+- [streams-never-catch-up](streams-never-catch-up.md): After a long cut, some streams never caught up
 - [thin-start-spoof-unalerted](thin-start-spoof-unalerted.md): Soon after a start in a very thin sky, an aircraft that enters far out is alerted late, or never
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
 - [thinned-spell-told-twice](thinned-spell-told-twice.md): After a failover, late evidence of a middle spell makes a second one
 - [two-empty-disks-elect-a-leader](two-empty-disks-elect-a-leader.md): Two emptied servers of three can elect an empty leader, and the cluster then stays down
+- [unheard-is-inexact](unheard-is-inexact.md): `unheard` lists too much round a failover, and misses short stops
 - [unproven-feeds-silent](unproven-feeds-silent.md): The first lap of a replay gets no verdict, if only feeds that may be slow bring it
 - [upgrade-invents-long-spells](upgrade-invents-long-spells.md): The jammed flights that 0.5 saved are served as spells that never happened
 - [version-0-intent-read-as-nacp](version-0-intent-read-as-nacp.md): A version 0 transponder's type code 29 is read as a NACp
@@ -97,7 +102,9 @@ For each, a test stages two worlds that give the same bytes.
 - [after-ignored-with-cursor](after-ignored-with-cursor.md): `Client.alerts` ignored `after` when it had a cursor file
 - [after-seq-by-place](after-seq-by-place.md): A spoof along the aircraft's own path gave late verdicts a wrong `after_seq`
 - [airspace-levels-passed-over](airspace-levels-passed-over.md): Sectors from public files were loaded with every level
+- [alerts-late-in-failover](alerts-late-in-failover.md): Alerts were late in a cut's first seconds, though verdicts were on time
 - [alerts-ok-while-behind](alerts-ok-while-behind.md): The alert stream said `: ok` while a scorer was far behind
+- [archive-doubles-when-shards-drift](archive-doubles-when-shards-drift.md): The archive was far larger when a shard was late
 - [archive-read-gives-up](archive-read-gives-up.md): Commands gave up on archivers that were only slow
 - [area-events-misgroup](area-events-misgroup.md): Area events left out part of a small attack
 - [asterix-refuses-broadcast](asterix-refuses-broadcast.md): `asterix` said only "Permission denied" for a broadcast address
@@ -169,6 +176,7 @@ For each, a test stages two worlds that give the same bytes.
 - [crowded-address-judged-twice](crowded-address-judged-twice.md): With a hundred aircraft on one address, a stall gave some messages a second verdict
 - [cut-off-behind-proxy-keeps-feeders](cut-off-behind-proxy-keeps-feeders.md): A machine that was cut off behind a TCP proxy kept its feeders
 - [cut-off-machine-removed-unasked](cut-off-machine-removed-unasked.md): `machines remove` and `replace` gave up, unasked, all that a cut-off machine held
+- [cut-off-side-leaps](cut-off-side-leaps.md): A data centre's return deposed the leaders that it had once had
 - [damaged-backup-passes](damaged-backup-passes.md): `backup` and `restore` passed a damaged backup
 - [damaged-group-never-mended](damaged-group-never-mended.md): A Raft group that had lost its name was never mended
 - [damaged-index-changes-alerts](damaged-index-changes-alerts.md): One flipped bit in a gateway's index changed its alerts
@@ -185,6 +193,7 @@ For each, a test stages two worlds that give the same bytes.
 - [defaults-excused-by-caveats](defaults-excused-by-caveats.md): A plain token could silence alarms, and a plain webhook missed jamming
 - [delayed-for-partial](delayed-for-partial.md): Statuses said `delayed` as a data centre failed, where only `partial` seemed due
 - [departure-stays-grounded](departure-stays-grounded.md): A departure from a jammed airport was never tracked
+- [deposed-poster-pages](deposed-poster-pages.md): A deposed dispatcher's poster paged an incident after its end
 - [deposed-scorer-drops-input](deposed-scorer-drops-input.md): A deposed scorer dropped a tick's input
 - [detailed-region-kills-console](detailed-region-kills-console.md): The console never started for a detailed region
 - [dismiss-erases-note](dismiss-erases-note.md): Dismissing an incident erased its note
@@ -303,6 +312,7 @@ For each, a test stages two worlds that give the same bytes.
 - [hub-page-says-connected](hub-page-says-connected.md): A receiver that was taken off a hub's list was told to check its antenna
 - [hub-starved-by-strangers](hub-starved-by-strangers.md): Receivers that a hub does not list used up its allowance
 - [hub-window-never-grows](hub-window-never-grows.md): A hub's socket could stay at 128 KiB
+- [hung-up-feeders-stay](hung-up-feeders-stay.md): A feeder that hung up was swept for ever
 - [idle-log-hides-verdicts](idle-log-hides-verdicts.md): An idle ingest node made `replay --sample` ignore the archive
 - [idle-machine-stays-slow](idle-machine-stays-slow.md): On a busy host, an idle machine that had been called slow stayed so
 - [idle-node-ends-order](idle-node-ends-order.md): An ingest node with no feeders ended the others' order after an outage
@@ -363,10 +373,12 @@ For each, a test stages two worlds that give the same bytes.
 - [lone-replay-goes-silent](lone-replay-goes-silent.md): The only aircraft in its sky went silent, and was `lost`, once its own track was replayed to it
 - [lone-stamp-loses-queue](lone-stamp-loses-queue.md): A timestamp that is too high can cost a queued feed part of its lag
 - [long-cut-judges-twice](long-cut-judges-twice.md): After a cut of ten minutes, some of its messages get a second, late verdict
+- [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-entry-extra-verdict](long-entry-extra-verdict.md): A long entry of a reception log gave a repeat three verdicts
 - [long-lines-stop-clients](long-lines-stop-clients.md): A client with the usual limit on a line could not resume the verdict stream
 - [long-spool-taken-for-flood](long-spool-taken-for-flood.md): A long spool that was dated before its feed's last frame was taken for a flood
 - [look-names-honest-verdict](look-names-honest-verdict.md): A second look's alert named the verdict of an honest message
+- [looks-never-end](looks-never-end.md): At full size no second look ended, and the learner held 10 GiB
 - [loop-in-backlog-unjudged](loop-in-backlog-unjudged.md): A looping claim's lap got no verdicts, if it came in a backlog
 - [looping-spoof-unjudged](looping-spoof-unjudged.md): A spoof that played one stretch of track again and again lost verdicts
 - [lost-authority-blocks-replace](lost-authority-blocks-replace.md): With the authority's key lost, a dead machine could be neither replaced nor removed
@@ -382,6 +394,7 @@ For each, a test stages two worlds that give the same bytes.
 - [low-claim-tracks-mirror-image](low-claim-tracks-mirror-image.md): A false low altitude put a track on its mirror image
 - [machines-outage-hides-spoof](machines-outage-hides-spoof.md): A spoof that came and went while two machines were down was never alerted
 - [made-up-aerodrome-codes](made-up-aerodrome-codes.md): NOTAMs and pages named aerodromes by made-up codes
+- [many-passes-spoil-every-cell](many-passes-spoil-every-cell.md): One busy cell could make every cell of a region seem open
 - [mark-covers-unseen-renewal](mark-covers-unseen-renewal.md): A mark on several incidents covered a renewal that nobody had seen
 - [mark-hides-new-spoof](mark-hides-new-spoof.md): A mark hid a new, far larger spoof of the same aircraft
 - [mark-hides-regrown-spoof](mark-hides-regrown-spoof.md): A mark hid a far larger spoof, if the incident had once been that large
@@ -542,6 +555,7 @@ For each, a test stages two worlds that give the same bytes.
 - [retention-deletes-from-backup](retention-deletes-from-backup.md): Refreshing a backup let the retention delete what it held
 - [retention-drops-jammed-track](retention-drops-jammed-track.md): The retention deleted an open incident's track while the aircraft had no fix
 - [retry-keeps-old-site](retry-keeps-old-site.md): A corrected second try at joining kept the first site
+- [returning-centre-deposes-busy-lanes](returning-centre-deposes-busy-lanes.md): A data centre's return deposed the lanes that had kept four replicas
 - [reused-id-reads-predecessor](reused-id-reads-predecessor.md): A new operator with a revoked one's id read its alerts and notes
 - [reused-name-holds-balance](reused-name-holds-balance.md): A machine added under a removed machine's name was no storage member for five minutes
 - [revision-postdates-copy](revision-postdates-copy.md): A revision named copies that had arrived before its `time`
@@ -572,12 +586,15 @@ For each, a test stages two worlds that give the same bytes.
 - [second-jammer-is-silent](second-jammer-is-silent.md): A second jammer was hidden by the first one's mark
 - [second-lap-unjudged](second-lap-unjudged.md): Bytes that came round again got no verdict, though a counter showed both sendings
 - [second-look-ends-live-spell](second-look-ends-live-spell.md): A past spoof that a second look found ended the spell of the present one
+- [second-look-trickles](second-look-trickles.md): A regional spoof that a backlog hid was alerted at a few aircraft a second
+- [second-looks-lapse](second-looks-lapse.md): A second look that waited for a day was dropped in silence
 - [second-passing-error-drops-spool](second-passing-error-drops-spool.md): A second passing error still cost `skywatch feed` a file of its spool
 - [second-path-copy-judged-again](second-path-copy-judged-again.md): A second connection's copy of a closed message took a second verdict
 - [second-rejoin-leaves-replica-deaf](second-rejoin-leaves-replica-deaf.md): A server that joined its lanes in two steps heard no leader in some
 - [second-remove-hangs](second-remove-hangs.md): A second `machines remove` hung for good
 - [sent-on-feeder-loses](sent-on-feeder-loses.md): A feeder that a node sends on loses frames, with no crash
 - [shadows-favour-far-claim](shadows-favour-far-claim.md): With no clocks, lasting shadows made a claim 109 km out clean
+- [shards-swap-writers](shards-swap-writers.md): In a repair, shards swapped their writers again and again, and each swap made them later
 - [shared-address-called-wild](shared-address-called-wild.md): Honest aircraft that share an address were convicted of hopping
 - [shared-address-hides-spoof](shared-address-hides-spoof.md): A spoof on an address that two others share was missed
 - [shared-delay-splits-dates](shared-delay-splits-dates.md): A delay that all counters shared gave one sending two times
@@ -604,7 +621,9 @@ For each, a test stages two worlds that give the same bytes.
 - [slow-feed-second-seq](slow-feed-second-seq.md): A feed that is steadily seconds behind gave messages a second `seq`
 - [slow-feeds-level-themselves](slow-feeds-level-themselves.md): Slow feeds that were tied only to each other passed for prompt
 - [slow-feeds-lose-seq](slow-feeds-lose-seq.md): Feeds that were steadily 1.7 s behind the others made 1% of messages late
+- [slow-gateway-keeps-ending-streams](slow-gateway-keeps-ending-streams.md): A gateway on a slow machine ended its streams every five seconds
 - [slow-group-says-sent](slow-group-says-sent.md): At a cold start, a slow group's first zeros can give a late `sent`
+- [slow-host-keeps-its-work](slow-host-keeps-its-work.md): A starved machine kept its lanes, its clients and its duties
 - [slow-line-backlog-unjudged](slow-line-backlog-unjudged.md): A backlog from a slow line was taken for a flood
 - [slow-link-says-live](slow-link-says-live.md): On a slow line, old verdicts came with `delayed: false`
 - [slow-second-connection-quarantines](slow-second-connection-quarantines.md): A connection that stayed 12 s behind was taken for a second station
@@ -636,6 +655,7 @@ For each, a test stages two worlds that give the same bytes.
 - [stall-drops-new-feeders](stall-drops-new-feeders.md): A node that stalled while feeders were naming themselves closed them unread
 - [stall-ends-area-event](stall-ends-area-event.md): A stall ended an area event whose attack went on
 - [stall-hides-area-event](stall-hides-area-event.md): An attack inside a stall was never posted as an area event
+- [stalled-copy-is-behind-for-ever](stalled-copy-is-behind-for-ever.md): A replica that had everything was called behind for ever
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`

@@ -15,7 +15,7 @@ Cured. Found by an independent test of the core under faults.
 | End only the zeros | Tried. A calibrator that heard of the leap 2 s late had marked every feed as slow, so no zero was found for five minutes. |
 | Tell people to stay stopped for six minutes | The wrong answer would be the default. |
 
-**Cost.** After a reboot of every machine, zeros are learned afresh, as after any stop of six minutes. Scorers wait up to 5 s for the calibrator's first version, since without that the first second's verdicts were still 20 s early. If no calibrator runs by then, they use the old zeros.
+**Cost.** After a reboot of every machine, zeros are learned afresh, as after any stop of six minutes. Scorers wait up to 10 s for the calibrator's first version, since without that the first second's verdicts were still 20 s early. If no calibrator runs by then, they use the old zeros.
 
 In the finder's scene, times are now right after the restart, with 50 track points in each 10 s, as in the control.
 

@@ -1,6 +1,6 @@
 # One aircraft's verdicts, and a worldwide month's totals, were slow
 
-**Found** while tracing another bug in a run of the whole `world`, and by a benchmark of the totals.
+**Open,** in part. Found while tracing another bug in a run of the whole `world`, and by a benchmark of the totals.
 
 **How it showed.** `export verdicts` for one aircraft and 20 s had not ended after 55 s, during a repair. Adding up a month of 8 million spells took 11 s, where 3 s are wanted.
 
