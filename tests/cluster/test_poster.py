@@ -63,6 +63,7 @@ def test_a_frozen_poster_delays_no_alert_and_its_successors_post_them_all(tmp_pa
         until_posted()
         (poster := psutil.Process(posters()[f"{on_duty()}-poster"])).suspend()
         until_another_alert()
+        wait_until(lambda: "is not answering" in str(cluster.status()["problems"]))
         poster.kill()
         until_posted()
         cluster.kill(on_duty())

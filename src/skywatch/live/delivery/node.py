@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable
 
 from skywatch.cluster.logs import ALERTS, INTERFERENCE, INTERFERENCE_DAYS, PAGES, WEBHOOKS
-from skywatch.cluster.node import Node
+from skywatch.cluster.node import Check, Node
 from skywatch.live.delivery.outpacing import Outpacing
 from skywatch.live.delivery.poster_link import Posters
 from skywatch.live.delivery.saved import SavedAlerts
@@ -27,11 +27,11 @@ async def run(node: Node) -> None:
     ):
         group.create_task(processes.keep_spare())
         group.create_task(posters.keep_spare())
-        await serve(node, processes, posters.post)
+        await serve(node, processes, posters.post, posters.problem)
 
 
 async def serve(
-    node: Node, hosts: Hosts, post: Callable[[Node], Awaitable[None]] = post_all
+    node: Node, hosts: Hosts, post: Callable[[Node], Awaitable[None]] = post_all, *checks: Check
 ) -> None:
     log = await node.store.log(ALERTS)
     # A new one has no leader at first.
@@ -49,7 +49,8 @@ async def serve(
     )
     tenure: Tenure | None = None
     node.ready(
-        lambda: "behind the shards" if tenure and node.now() - tenure.issued > MAX_LAG_S else None
+        lambda: "behind the shards" if tenure and node.now() - tenure.issued > MAX_LAG_S else None,
+        *checks,
     )
     async with asyncio.TaskGroup() as group:
         group.create_task(alerts.follow())

@@ -1,6 +1,8 @@
 """The dispatcher's side of its poster. A cluster that has no webhook runs none."""
 
 import asyncio
+import math
+import time
 
 import msgspec
 
@@ -11,8 +13,8 @@ from skywatch.live.delivery.watcher_link import Ask, Processes
 from skywatch.live.delivery.webhooks import Failing, show
 from skywatch.storage.log.duty import BEAT_S, SILENT_BEATS
 
-HUNG_S = 60.0
-"""One that takes longer to answer is replaced. Its first answer may have to wait for storage."""
+SLOW_S, HUNG_S = 10.0, 60.0
+"""One that takes longer to answer is a problem, and then is replaced. It may wait for storage."""
 
 
 class Posters(Processes):
@@ -20,7 +22,11 @@ class Posters(Processes):
 
     def __init__(self, node: Node) -> None:
         super().__init__(node.facts, POSTER)
-        self._node = node
+        self._node, self._asked_at = node, math.inf
+
+    def problem(self) -> str | None:
+        is_slow = time.monotonic() > self._asked_at + SLOW_S
+        return "the process that posts webhooks is not answering" if is_slow else None
 
     def is_wanted(self) -> bool:
         return any(each.webhooks for each in self._node.registry.operators.values())
@@ -46,7 +52,7 @@ class Posters(Processes):
                 awake_at = clock()
                 while True:
                     async with asyncio.timeout(HUNG_S), asyncio.TaskGroup() as group:
-                        answer = group.create_task(_asked(ask))
+                        answer, self._asked_at = group.create_task(_asked(ask)), time.monotonic()
                         while not answer.done():
                             await asyncio.sleep(ASKED_EVERY_S)
                             if awake_at + SILENT_BEATS * BEAT_S < (awake_at := clock()):
@@ -54,6 +60,7 @@ class Posters(Processes):
                                 return
                     show(node, answer.result())
         finally:
+            self._asked_at = math.inf
             show(node, {})
 
 
