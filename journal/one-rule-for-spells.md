@@ -49,10 +49,8 @@ Of spells:
 
 - A successor has only each aircraft's first and newest spells, and those of the last half minute. A backlog of a pulse between those can be told twice, and a saved spell no longer parts. It could read the alert log's last 30 minutes.
 - `dated` is one flag for both ends, and alerts count as dated. The engine's `spoofed_until` can still be an arrival. Alerts should carry a basis for each end, and then the spell can too.
-- Only 60% of spoofed spells lie within their radius, as before. Their start is a median of 6 s late, since a drag is found late, and the radius does not allow for that.
 - The index and `export` still end a spell that has had no version for 240 s. Only a dispatcher of 0.5 leaves such spells.
 - Spells that are made from the steps of 0.5 (`migrations/spells.py`) still add up a flight's losses, and all end `unheard`.
-- A version 0 transponder's type code 29 is still read as a NACp, in intake.
 
 Of events, whose rule has not been touched:
 

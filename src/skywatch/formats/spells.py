@@ -87,6 +87,7 @@ class Spell(msgspec.Struct, array_like=True, gc=False):
     is_provisional: bool = False  # it has stopped all ADS-B, so this is a spell only in an event
     callsign_at: float = 0.0  # when that was heard
     respites: tuple[Respite, ...] = ()  # those after it that a successor needs to end it
+    unseen_s: float = 0.0  # for which a spoof may have crept on before `since`
 
     def __post_init__(self) -> None:
         self.since = self.since or self.named_at
@@ -175,6 +176,8 @@ class Spell(msgspec.Struct, array_like=True, gc=False):
         """The fields that an operator is shown."""
         struck, last = self.struck, self.last
         is_near_end = last and self.last_seen - last.time <= _PLACES_END_S and not self.gave_way
+        if struck and self.unseen_s:
+            struck = moved(struck, struck.time, self.unseen_s)
         recovered = last if self.ending == "recovered" and is_near_end else None
         told = asdict(self) | {"until": self.until}
         for name in ("lat", "lon", "radius_km", "altitude_ft"):

@@ -3,6 +3,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from skywatch.core.engine.judging.reasons import EVIDENCE, Reason
 from skywatch.core.engine.outcome import Verdict
 from skywatch.formats.spells import Spell, spell_table
 from skywatch.formats.steps import Position, Step, encode_step
@@ -220,3 +221,27 @@ def test_a_failover_does_not_widen_the_last_spell_of_an_aircrafts_second_inciden
     closed = replace(change(1, "closed", WEST, began=BEGAN + 60, issued=BEGAN + 130), **times)
     desk.take(outcome(changes=[closed], issued=BEGAN + 130))
     assert len(before) == 3 and facts(desk.spells) == before
+
+
+@pytest.mark.parametrize(
+    ("reason", "radius_km"), [(Reason.JUMP_TIMING, 0.8), (Reason.GROWTH, 0.8 + 0.3 * 80)]
+)
+def test_a_spoof_that_crept_on_unseen_has_a_radius_that_holds_its_start(reason, radius_km):
+    opened = replace(
+        change(1, "opened", WEST, issued=BEGAN + 1, began=BEGAN, at=EAST),
+        evidence=EVIDENCE[reason].finding,
+        time=BEGAN,
+        spoofed_from=BEGAN,
+        spoofed_until=BEGAN,
+        offset_km=0.8,
+        true_radius_km=0.5,
+    )
+    later = replace(opened, state="updated", issued=BEGAN + 9, time=BEGAN + 8, offset_km=2.0)
+    desk = Desk()
+    desk.take(outcome([], [opened], issued=opened.issued))
+    desk.fail_over()
+    desk.take(outcome([], [replace(later, spoofed_until=later.time)], issued=later.issued))
+    desk.take(outcome([], [], issued=BEGAN + 30))
+    (spell,) = desk.spells
+    assert spell.last_seen == later.time
+    assert spell.told()["radius_km"] == pytest.approx(radius_km)

@@ -8,6 +8,7 @@ from typing import Any, Final, NamedTuple, TypeAlias
 from msgspec.structs import replace
 
 from skywatch.core.engine.callsigns import callsign_of
+from skywatch.core.engine.judging.reasons import EVIDENCE, Reason
 from skywatch.core.engine.outcome import Verdict
 from skywatch.core.engine.sequencing.position.cpr import FOOT_M
 from skywatch.formats.alerts import Alert
@@ -18,6 +19,11 @@ from skywatch.live.delivery.belated import Stretch
 Evidence: TypeAlias = Spell | Respite
 
 _MESSAGE_S: Final = 0.5  # of an aircraft's time, that each of its positions accounts for
+_SLOWEST_DRAG_KM_S: Final = 0.01
+_GRADUAL: Final = tuple(
+    EVIDENCE[each].finding for each in (Reason.TIMING, Reason.GROWTH, Reason.FINGERPRINT)
+)
+"""Evidence that shows an error only once it has grown, and so not when it began."""
 _callsign_of = functools.lru_cache(4096)(callsign_of)
 
 
@@ -51,6 +57,9 @@ def of_alert(alert: Alert, operators: Iterable[str], known_from: float) -> list[
     latest.operators, latest.witnessed, latest.callsign_at = frozenset(operators), True, alert.time
     latest.heard, latest.seen_to_begin = (alert.heard_lat, alert.heard_lon), True
     first = replace(latest, named_at=since, since=since, last_seen=since)
+    if alert.state == "opened" and alert.evidence.startswith(_GRADUAL):
+        crept_s = (alert.offset_km or 0.0) / _SLOWEST_DRAG_KM_S - (alert.time - since)
+        first.unseen_s = round(min(max(crept_s, 0.0), PLACES_START_S), 3)
     runs: list[Evidence] = [first, latest] if since < known_from else [latest]
     if alert.state == "closed":
         sign = Sign.GONE if alert.ending == "unheard" else Sign.CLEARED

@@ -149,6 +149,7 @@ def _joined(one: Spell, other: Spell) -> Spell:
         operators=one.operators if is_known else one.operators | other.operators,
         seen_to_begin=first.seen_to_begin or (is_tied and other.seen_to_begin),
         witnessed=one.witnessed or other.witnessed,
+        unseen_s=max(round(e.unseen_s - (e.since - first.since), 3) for e in (one, other)),
         dated=one.dated and other.dated,
         is_provisional=one.is_provisional and other.is_provisional,
     )
