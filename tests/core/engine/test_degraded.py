@@ -82,11 +82,21 @@ def nic_falls(type_code):
 
 def nacp_falls(kind):
     said = saying(kind(8), 0, 20), saying(kind(7), 20, 40), saying(kind(8), 40, 50)
-    return [flying(11, 0, 50), *said]
+    return [flying(11, 0, 50), saying(status(8), 0, 1), *said]
 
 
 FALLS = {f"type code {n}": nic_falls(n) for n in (13, 18, 22)}
 FALLS |= {kind.__name__: nacp_falls(kind) for kind in (status, target_state)}
+
+
+@pytest.mark.parametrize("says_version", [False, True])
+@pytest.mark.parametrize("gap_s", [0, 3])
+def test_type_code_29_from_a_transponder_of_version_0_is_no_nacp(says_version, gap_s):
+    """In a gap between positions, such frames are passed on as signs of no fix."""
+    parts = [flying(11, since + gap_s, since + 10) for since in range(0, 50, 10)]
+    parts += [saying(target_state(8), 0, 20), saying(target_state(7), 20, 50)]
+    parts += [saying(long("f8210002000000"), 0, 50)] * says_version
+    assert not len(spells(*parts))
 
 
 @pytest.mark.parametrize("fall", FALLS)

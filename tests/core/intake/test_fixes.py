@@ -6,7 +6,7 @@ import pytest
 from skywatch.core.intake import floods
 from skywatch.core.intake.beast import parse
 from skywatch.core.intake.intake import Intake
-from skywatch.core.intake.records import CLOCKED
+from skywatch.core.intake.records import AFTER_POSITION, CLOCKED
 from tests.core.intake.streams import (
     START,
     counter,
@@ -50,7 +50,9 @@ def test_other_frames_are_kept_only_while_there_is_no_position(other, blank_unti
     assert (kept["server_time"] - START).round(2).tolist() == pytest.approx(
         np.arange(11.55, 20, 0.5)
     )
-    assert set(kept["clock"]) < set(frames["clock"]) and (kept["flags"] == CLOCKED).all()
+    assert set(kept["clock"]) < set(frames["clock"])
+    first = CLOCKED | AFTER_POSITION * (len(other) == 14)
+    assert kept["flags"].tolist() == [first] + [CLOCKED] * (len(kept) - 1)
     assert set(kept[["head", "body", "signal"]].tolist()) == {
         (int.from_bytes(other[:4]), int.from_bytes(other[4:11].ljust(7, b"\0")), 100)
     }

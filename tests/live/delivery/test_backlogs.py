@@ -1,5 +1,6 @@
 """Lost and degraded fixes that are heard only in backlogs, from the frames to the saved spells."""
 
+import os
 from dataclasses import replace
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 from skywatch.base.records import join
 from skywatch.core.engine.engine import Engine
 from skywatch.core.intake.intake import Intake
+from skywatch.core.intake.records import BACKLOG
 from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.formats.spells import whole_spells
@@ -22,6 +24,8 @@ from tests.live.delivery.desk import Desk
 from tests.live.delivery.outcomes import EAST
 
 CROWD, GOOD, POOR = [0, 1, 2], 11, 16
+BEATS = 0.0, 0.25
+SEEDS = range(*map(int, os.environ.get("SKYWATCH_SEEDS", "0:9").split(":")))
 
 
 def flight(instead, since=25, until=45, receivers=CROWD):
@@ -45,17 +49,21 @@ def stalled(frames, since, until, drain_s=0.0, receivers=CROWD):
     return frames
 
 
-def outcomes(frames, model=MODEL):
+def outcomes(frames, model=MODEL, sifted=False):
     intake, engine = Intake(), Engine()
     frames = frames[np.argsort(frames["server_time"], kind="stable")]
     ticks = np.ceil(frames["server_time"] * 2) / 2
     for now in np.arange(ticks[0], ticks[-1] + 0.25, 0.5).tolist():
-        yield engine.tick(intake.take(frames[ticks == now], now), model, now, now)[0]
+        batch = intake.take(frames[ticks == now], now)
+        if sifted:  # another node has recorded the backlog's positions
+            is_live = batch.receptions["flags"] & BACKLOG == 0
+            batch = batch._replace(receptions=batch.receptions[is_live])
+        yield engine.tick(batch, model, now, now)[0]
 
 
-def spells(frames):
+def spells(frames, sifted=False):
     desk = Desk()
-    for outcome in outcomes(frames):
+    for outcome in outcomes(frames, sifted=sifted):
         desk.take(outcome)
     return desk.spells
 
@@ -80,6 +88,21 @@ def test_one_slow_line_neither_doubles_a_spell_nor_makes_one_up():
     assert len(spells(stalled(flight(NO_FIX), 20, 65, receivers=[2]))) == 1
     frames = join([flying(GOOD, 0, 100, CROWD), flight(NO_FIX, receivers=[3])])
     assert not spells(stalled(frames, 20, 65, receivers=[3]))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_same_spells_come_at_once_in_a_backlog_and_with_its_positions_sifted_out(seed):
+    random = np.random.default_rng(seed)
+    instead = NO_FIX if seed % 3 else VELOCITY
+    lost_s = random.choice([0.6, 1.1, 2.0, 12.0], 7, p=[0.4, 0.2, 0.1, 0.3])
+    edges = 30 + np.cumsum(np.column_stack([random.uniform(2.5, 8.0, 7), lost_s]))
+    sound, lost = np.concatenate([[0], edges, [190]]).reshape(-1, 2), edges.reshape(-1, 2)
+    parts = [flying(GOOD, *each, CROWD) for each in sound]
+    parts += [feed(*by(CROWD, (instead, since + s, until))) for since, until in lost for s in BEATS]
+    late = stalled(join(parts), 20, 175)
+    for told in spells(join(parts)), spells(late), spells(late, sifted=True):
+        times = sorted((each.since - START, each.last_seen - START) for each in told)
+        assert np.reshape(times, (-1, 2)) == pytest.approx(lost[lost_s > 3], abs=3)
 
 
 def test_a_sound_flight_in_a_backlog_has_no_spell():

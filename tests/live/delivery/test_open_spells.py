@@ -6,20 +6,12 @@ from msgspec.structs import replace
 from skywatch.formats.reports import Account, Flight
 from skywatch.formats.steps import Position, Step
 from skywatch.migrations.spells import spells_in
-from tests.core.engine import test_degraded as degraded
-from tests.core.intake.test_fixes import long
 from tests.live.delivery.desk import Desk
 from tests.live.delivery.stage import Script
 
 
 def still_open(bug):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug)
-
-
-@still_open("version-0-intent-read-as-nacp")
-def test_type_code_29_from_a_transponder_of_version_0_is_no_nacp():
-    version_0 = degraded.saying(long("f8210002000000"), 0, 50)
-    assert not len(degraded.spells(*degraded.FALLS["target_state"], version_0))
 
 
 @still_open("upgrade-invents-long-spells")

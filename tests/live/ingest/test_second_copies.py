@@ -31,7 +31,6 @@ from skywatch.live.ingest.recording.receipts import FIRST, receipts_for
 from skywatch.live.ingest.recording.recorder import Outlet, Recorder
 from skywatch.live.ingest.recording.sifting import MARGIN_S, Sifter
 from skywatch.live.ingest.recording.spares import Spares, Tick
-from tests.live.ingest.test_recorder import Log
 from tests.storage.log.fake import MACHINES, FakeBus, now, simulate
 
 RECEIVERS, PER_S, TICK_S, START = 12, 120, 0.2, 1200.0
@@ -599,20 +598,3 @@ def test_a_cut_off_node_keeps_the_first_times_of_feeds_whose_other_path_is_slow(
         assert crowd.needless_copies()[crowd.heard["receiver"] % 3 == 1].mean() < 1.2
 
     simulate(scenario, 0)
-
-
-@pytest.mark.xfail(reason="sifted-backlog-invents-spells", strict=True, raises=AssertionError)
-async def test_a_sifted_backlog_does_not_give_bad_signs_without_the_good(tmp_path):
-    run, log = run_of_five(), Log()
-    run["server_time"] = START
-    log.working.set()
-    async with log.recorder(tmp_path) as recorder:
-        recorder.may_get_receipts, packed = True, pack_receipts(receipts_of(run))
-        sifting = asyncio.create_task(recorder.sift_backlogs(lambda _: asyncio.sleep(0, packed)))
-        recorder.add(empty_batch()._replace(receptions=run, unplaced=run[:1].copy()), START, False)
-        while not recorder.is_empty:
-            await log.tick(recorder, empty_batch(), recorder.through + 5)
-        sifting.cancel()
-    batches = [batch for _, batch in log.entries]
-    good, bad = join([it.receptions for it in batches]), join([it.unplaced for it in batches])
-    assert len(good) or np.all(bad["flags"] & EXCESS)

@@ -28,6 +28,8 @@ from skywatch.core.intake.frames import (
 
 UNPLACED_S: Final = 2.0
 """An aircraft's other frames are kept once this has passed with no position: four of its beats."""
+UNBROKEN_S: Final = 5.0
+"""With a sign of no fix this soon after its last position, the fix was lost right then."""
 REMEMBERED_S: Final = 1800.0
 """After this long without a frame, nothing is known of an aircraft."""
 RECOVERY_S: Final = 6
@@ -38,7 +40,7 @@ REMINDER_S: Final = 60
 _BUCKETS, _WAYS = 1 << 16, 4  # a newcomer takes the row in its bucket that is longest unheard
 _UNKNOWN, _ALOFT, _ON_GROUND, _ON_WHEELS = range(4)  # by a frame's type; by the ground switch
 _SAYS_GROUND, _SAYS_AIRBORNE = 4, 5  # in the capability field; its other values say neither
-_VELOCITY = 19  # its type code
+_VELOCITY, _TARGET_STATE, _STATUS = 19, 29, 31  # their type codes
 _NAMING_FORMATS = 1 << 11 | 1 << 17 | 1 << 18
 
 _FIX = np.dtype(
@@ -49,6 +51,7 @@ _FIX = np.dtype(
         ("feed", "i4"),  # that gave that position
         ("lead_s", "f4"),  # of that position over the last from any other feed
         ("whereabouts", "u1"),
+        ("version", "u1"),  # of ADS-B, by its last status
         ("nacp_told", "u2"),  # the last second in which its NACp is or was kept; it wraps
     ],
     align=True,
@@ -111,9 +114,11 @@ def is_unplaced(table: Array, frame: Record, is_witness: bool, keeps_nacp: bool)
         return False
     fix = _row_for(table, frame, is_witness)
     fix.whereabouts = _whereabouts(frame.data, is_long, fix.whereabouts)
+    if is_long and frame.data[4] >> 3 == _STATUS:
+        fix.version = frame.data[9] >> 5
     if fix.whereabouts != _ALOFT:
         return False
-    if is_long and keeps_nacp and frame.data[4] >> 3 >= 29 and _is_nacp_wanted(fix, frame):
+    if is_long and keeps_nacp and _may_give_nacp(fix, frame) and _is_nacp_wanted(fix, frame):
         return True
     # One feed's positions excuse only its own frames, so that it cannot hide an aircraft.
     placed = fix.placed - (0.0 if frame.receiver == fix.feed else fix.lead_s)
@@ -126,6 +131,18 @@ def is_aloft(table: Array, frame: Record, is_witness: bool) -> bool:
     if frame.length != 14 or not is_squitter(frame.data) or is_marker(frame.clock):
         return False
     return bool(_row_for(table, frame, is_witness).whereabouts == _ALOFT)
+
+
+@inner
+def is_intent(table: Array, frame: Record, is_witness: bool) -> bool:
+    """Before version 2, a frame of type 29 has part of a waypoint where the NACp would be."""
+    is_type_29 = frame.length == 14 and frame.data[4] >> 3 == _TARGET_STATE
+    return bool(is_type_29 and not _may_give_nacp(_row_for(table, frame, is_witness), frame))
+
+
+@inner
+def _may_give_nacp(fix: Record, frame: Record) -> bool:
+    return bool(frame.data[4] >> 3 >= (_TARGET_STATE if fix.version >= 2 else _STATUS))
 
 
 @inner
@@ -186,7 +203,7 @@ def _row_for(table: Array, frame: Record, is_witness: bool) -> Record:
         if bucket[way].heard < fix.heard:
             fix = bucket[way]
     if fix.address != address or abs(time - fix.heard) > REMEMBERED_S:
-        fix.address, fix.whereabouts = address, _UNKNOWN
+        fix.address, fix.whereabouts, fix.version = address, _UNKNOWN, 0
         fix.placed, fix.feed, fix.lead_s = time, -1, 0.0
         fix.nacp_told = int(time) - 2 * REMINDER_S & 0xFFFF
     fix.heard = time

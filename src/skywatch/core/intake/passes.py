@@ -23,9 +23,12 @@ from skywatch.core.intake import (
 from skywatch.core.intake.clock import is_marker, is_time
 from skywatch.core.intake.feeds import FEED
 from skywatch.core.intake.frames import (
+    UNGRADED,
     address_of,
     big_endian,
     body_of,
+    grade_of_nacp,
+    has_position,
     hash_of,
     head_of,
     is_identification,
@@ -34,11 +37,13 @@ from skywatch.core.intake.frames import (
 from skywatch.core.intake.merging import is_merged
 from skywatch.core.intake.quarantine import Reason, impose
 from skywatch.core.intake.records import (
+    AFTER_POSITION,
     BACKLOG,
     CLOCKED,
     EXCESS,
     GPS_CLOCK,
     HEARSAY,
+    NO_NACP,
     YOUNG,
 )
 
@@ -106,6 +111,8 @@ def classify(
                 passed += _shows_listening(frame)
                 continue
         note.row, note.passed, note.epoch, note.flags = listed.row, passed, lag.NO_EPOCH, 0
+        if note.unplaced and fixes.is_intent(known, frame, is_witness):
+            note.flags = NO_NACP
         count, passed = count + 1, 0
     return count, feeds, positions, identifications, unplaced
 
@@ -182,6 +189,9 @@ def follow_feeds(
             is_wanted = sighting.key != 0 and (is_quiet or note.unplaced != _BY_COUNTER)
             if not (is_wanted and floods.admit_unplaced(feed.seen, sighting, frame.server_time)):
                 note.unplaced = 0
+            elif frame.length == 14 and grade_of_nacp(body_of(frame.data)) == UNGRADED:
+                is_first = sighting.placed and reading_s < sighting.reading_s + fixes.UNBROKEN_S
+                note.flags, sighting.placed = AFTER_POSITION * is_first, False
     return len(notes)
 
 
@@ -240,6 +250,7 @@ def _meter(frame: Record, feed: Record, sighting: Record, reading_s: float) -> i
     turn = 0
     if reading_s != -1.0:
         turn = _count(frame, feed, sighting, reading_s)
+        sighting.placed |= has_position(body_of(frame.data))
         rate.note_step(feed.rate, reading_s - sighting.reading_s)
         cadence.note_step(feed.cadence, reading_s - sighting.reading_s)
         sighting.reading_s, feed.seen.time, feed.seen.address = reading_s, time, key & 0xFFFFFF
@@ -286,7 +297,7 @@ def pick(
                 is_backlog = flags & BACKLOG != 0
                 spans.extend_span(feed.pace, feed.batch, frame.server_time, lag_s, is_backlog)
         if note.unplaced and (note.unplaced != _BY_COUNTER or flags & BACKLOG):
-            _copy(frame, lag_s, flags, unplaced[kept])
+            _copy(frame, lag_s, flags | note.flags & (AFTER_POSITION | NO_NACP), unplaced[kept])
             if frame.length == 7:  # what follows it may be left from another frame
                 unplaced[kept].body = big_endian(frame.data, 4, 7) << 32
             kept += 1

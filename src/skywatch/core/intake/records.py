@@ -63,6 +63,10 @@ EXCESS: Final = 32
 TURN: Final = 64
 MOST_TURNS: Final = 4
 """`flags // TURN + 1` is its *turn*: how many times running its connection has sent these bytes."""
+AFTER_POSITION: Final = TURN
+"""On an unplaced frame: it is the first sign of no fix that closely follows its feed's position."""
+NO_NACP: Final = 2 * TURN
+"""On an unplaced frame of type 29: its transponder has not said that it is of version 2."""
 
 SQUITTER = np.dtype(
     [("server_time", "f8"), ("body", "u8"), ("head", "u4"), ("receiver", "i4")], align=True

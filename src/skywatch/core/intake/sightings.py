@@ -20,6 +20,7 @@ SIGHTING = np.dtype(
         ("key", "i8"),
         *((name, "f8") for name in ("time", "spent", "free_spent", "unplaced_spent", "reading_s")),
         ("last", LAST_SENT, 2),
+        ("placed", "?"),  # since its last sign of no fix
     ],
     align=True,
 )

@@ -10,7 +10,7 @@ import numpy as np
 
 from skywatch.base.jit import Array
 from skywatch.core.engine.tracking.belated import ENOUGH
-from skywatch.core.engine.tracking.no_fix import STANDS_S
+from skywatch.core.engine.tracking.no_fix import AFTER_S, STANDS_S
 from skywatch.core.intake.fixes import UNPLACED_S
 from skywatch.formats.routes import Recipients
 
@@ -28,8 +28,12 @@ class Stretch:
 
     @property
     def counts(self) -> bool:
-        """A receiver at the edge of its range may hear a few hints, and no position between."""
-        return bool(3 * self.run["weight"] >= ENOUGH)
+        """A receiver at the edge of its range may hear a few hints, and no position between.
+
+        And a loss that is too short to be listed when it is heard at once is no spell here either.
+        """
+        is_short = self.run["dated"] and self.run["until"] < self.run["since"] + AFTER_S
+        return 3 * self.run["weight"] >= ENOUGH and not is_short
 
     @property
     def kept_until(self) -> float:

@@ -22,10 +22,18 @@ from skywatch.core.engine.tracking.gathering import pressure_altitude_m
 from skywatch.core.engine.tracking.no_fix import STANDS_S
 from skywatch.core.engine.tracking.records import Followed
 from skywatch.core.engine.tracking.table import key_of
-from skywatch.core.intake.fixes import UNPLACED_S, says_ground
+from skywatch.core.intake.fixes import UNBROKEN_S, UNPLACED_S, says_ground
 from skywatch.core.intake.frames import POOR, UNGRADED, grade_of_nacp, grade_of_nic, has_position
 from skywatch.core.intake.keyed import find
-from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, Batch
+from skywatch.core.intake.records import (
+    AFTER_POSITION,
+    BACKLOG,
+    CLOCKED,
+    EXCESS,
+    HEARSAY,
+    NO_NACP,
+    Batch,
+)
 
 ENOUGH: Final = 30
 """The weight of a run that shows a spell: three seconds of frames that say so, or 30 hints."""
@@ -45,6 +53,7 @@ class _Sign(Row):
     connection: UInt16
     kind: UInt8
     dated: bool
+    after_position: bool
 
 
 _SIGN = dtype_of(_Sign)
@@ -78,9 +87,12 @@ def _read(copies: Array, are_positions: bool, now: float, delays: Array, signs: 
             continue
         sign: _Sign = signs[count]
         sign.time, sign.key, sign.kind = time, key_of(head), _kind_of(body, are_positions)
+        if not are_positions and copy.flags & NO_NACP:
+            sign.kind = _HINT
         sign.receiver, sign.connection = copy.receiver, copy.connection
         sign.altitude_m = pressure_altitude_m(head, body)
         sign.dated = copy.flags & (BACKLOG | CLOCKED) != BACKLOG
+        sign.after_position = not are_positions and copy.flags & AFTER_POSITION != 0
         count += 1
     return count
 
@@ -141,7 +153,7 @@ def _add_runs(
 ) -> int:
     """Adds the runs of one kind of sign, and returns the new count. A poor figure must have fallen.
 
-    Intake passes no hint on just after a position. So hints that follow closely have none between.
+    The positions may be in another node's log, so intake marks the first sign that follows one.
     """
     good_at, is_open, is_lost = -math.inf, False, bad == _HINT
     for sign in signs:
@@ -151,11 +163,12 @@ def _add_runs(
             good_at, is_open, was_good = sign.time, False, True
         elif was_good and (sign.kind == bad or (is_lost and sign.kind == _OUTRIGHT)):
             gap_s = UNPLACED_S if sign.kind == _HINT else STANDS_S
-            if not is_open or sign.time > runs[count - 1].until + gap_s:
+            if not is_open or sign.after_position or sign.time > runs[count - 1].until + gap_s:
                 run = runs[count]
                 run.degraded, run.dated = not is_lost, sign.dated
-                run.seen_to_begin = sign.dated and sign.time < good_at + STANDS_S / 2
-                run.since = good_at if is_lost and run.seen_to_begin else sign.time
+                follows = sign.dated and sign.time < good_at + UNBROKEN_S
+                run.seen_to_begin = follows or sign.after_position
+                run.since = good_at if is_lost and follows else sign.time
                 run.altitude_m, is_open, count = math.nan, True, count + 1
             run = runs[count - 1]
             run.until, run.weight = sign.time, min(run.weight + _WEIGHTS[sign.kind], ENOUGH)

@@ -15,7 +15,7 @@ from skywatch.core.engine.sequencing.naming import elect
 from skywatch.core.engine.sequencing.outvoting import CROWD
 from skywatch.core.engine.sequencing.position import cpr
 from skywatch.core.engine.tracking.records import Followed, Hearer
-from skywatch.core.intake.fixes import says_ground
+from skywatch.core.intake.fixes import UNBROKEN_S, says_ground
 
 AFTER_S: Final = 3.0
 """An aircraft is listed once it has been heard for this long with no position."""
@@ -29,7 +29,6 @@ _ALL_CALL_FORMAT = 11
 _TRAILS_S = 1.0  # the last ADS-B frame before it is switched off may follow a position by this
 _LAPSES_S = 30.0  # evidence does, if no frame adds to it
 _AT_ONCE_S = 2.0  # as much as feeds' delays differ
-_UNBROKEN_S = 5.0  # with evidence this soon after its last position, the fix was lost right then
 _HEARD_FOR_S = 1.0  # the most of a silence that the frame after it accounts for
 _FRESH_FIX_S = 60.0
 _ONE_SKY_M = 900e3  # two receivers that are further apart cannot hear one aircraft
@@ -98,7 +97,7 @@ def describe(aircraft: Followed, sites: Array, listing: NoFix) -> None:
     listing.lost_there = aircraft.since < aircraft.fix_time + _FRESH_FIX_S
     listing.again = aircraft.recovered
     # As ADS-B is switched on again, other frames may come a moment before the first position.
-    is_waking = aircraft.squittered > max(aircraft.since + _UNBROKEN_S, aircraft.heard - AFTER_S)
+    is_waking = aircraft.squittered > max(aircraft.since + UNBROKEN_S, aircraft.heard - AFTER_S)
     listing.adsb_off = aircraft.listed and (is_waking or not _has_squittered(aircraft))
 
 
@@ -120,7 +119,7 @@ def describe_last_fix(aircraft: Followed, listing: NoFix) -> None:
 @inner
 def _begin(aircraft: Followed, time: float) -> None:
     if not aircraft.listed:
-        aircraft.since = aircraft.placed if time < aircraft.placed + _UNBROKEN_S else time
+        aircraft.since = aircraft.placed if time < aircraft.placed + UNBROKEN_S else time
         aircraft.heard_s = min(time - aircraft.since, _HEARD_FOR_S)
     aircraft.evidence, aircraft.heard, aircraft.altitude_m = 0.0, time, math.nan
     for hearer in aircraft.hearers:

@@ -24,7 +24,7 @@ from skywatch.core.intake.clock import clock_seconds
 from skywatch.core.intake.fixes import UNPLACED_S
 from skywatch.core.intake.frames import UNGRADED, grade_of_nacp, has_position
 from skywatch.core.intake.keyed import find, home_of
-from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, Batch
+from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY, NO_NACP, Batch
 
 CENSUS_S: Final = 5.0
 """Each aircraft that has a fix is counted once in each such period, at its first position.
@@ -157,7 +157,7 @@ def _take_copies(
                 _count(aircraft, census, tick.sites[copy.receiver], out.fixed[counted])
                 counted += 1
         else:
-            grade = grade_of_nacp(body) if head >> 31 else UNGRADED
+            grade = grade_of_nacp(body) if head >> 31 and not copy.flags & NO_NACP else UNGRADED
             if grade != UNGRADED:
                 degraded.take_nacp(aircraft, grade, copy.receiver, time)
                 if time < aircraft.placed + UNPLACED_S:  # so it was passed on for that alone
