@@ -190,7 +190,12 @@ select due as time, client, id, what, stood_s from untold where backlog;
 -- promise: lost is deserved
 -- `lost` comes only 10 s after the last message that a client was told of, and with none between.
 -- One between is excused if the cluster was then `delayed`, or `partial` and no healthy ingest node heard it.
+-- The silence may also follow verdicts that were not for this client, as a fading suspect's last are not.
 with ended as materialized (from told join judged using (id, aircraft) where lost_at is not null),
+fading as (
+    select aircraft, id, seq, first_seen from judged where not late and not outvoted
+    qualify lead(first_seen, 1, 'inf') over (partition by aircraft order by seq) >= first_seen + 10
+),
 shown as (select round(time) as second, bool_or(delayed) as delayed from statuses where delayed or partial group by all)
 select lost_at as time, client, id, lost_at - first_seen as unheard_s from ended where lost_at < first_seen + 10
 union all
@@ -198,6 +203,9 @@ select e.lost_at, client, e.id, min(n.first_seen - e.first_seen)
 from ended e join judged n on n.aircraft = e.aircraft and n.seq > e.seq and n.first_seen < e.first_seen + 10
 where not n.outvoted and not exists (
     from shown where second between e.first_seen + 9 and e.first_seen + 11 and (delayed or n.hidden)
+) and not exists (
+    from fading f where f.aircraft = e.aircraft and f.seq > e.seq and f.first_seen + 10 <= e.lost_at
+        and not exists (from told t where t.client = e.client and t.id = f.id)
 )
 group by all;
 

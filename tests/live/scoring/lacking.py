@@ -163,7 +163,7 @@ class World:
                 self.nodes[self.rng.choice(free)].fed[row] = True
 
     def _send(self):
-        heard_now = defaultdict(list)
+        heard_now, deaf = defaultdict(list), np.isin(self.region, [*self._victims("deaf")])
         for region, west in enumerate(self.west):
             place = self.rng.uniform(0, 4, 2) + np.array([self.lat, west])
             hearers = np.argsort(np.hypot(*(self.sites - place).T))[: self.rng.integers(1, 6)]
@@ -173,7 +173,7 @@ class World:
             self.operator.append(region)
             self.heard_by.append(set())
         for node in self.nodes:
-            for row in np.flatnonzero(node.fed).tolist():
+            for row in np.flatnonzero(node.fed & ~deaf).tolist():
                 node.ways[row].append((self.clock, heard_now[row]))
 
     def _allowed(self, n, tick):

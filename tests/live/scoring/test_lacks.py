@@ -36,6 +36,13 @@ def test_a_queue_in_front_of_one_region_shows_there_alone(kind):
     assert not any(delayed(world, 35, 60))
 
 
+def test_a_district_that_goes_deaf_cannot_be_told_from_one_that_stalls_so_it_is_delayed_too():
+    deaf, stalled = (World(1, [Fault(k, 2, BEGAN, BEGAN + 20)]).run() for k in ("deaf", "stall"))
+    assert deaf.count_up()["late"] == 0 < stalled.count_up()["late"]
+    assert delayed(deaf, 5, 20) == delayed(stalled, 5, 20) == [0, 0, 1, 0, 0]
+    assert not any(delayed(deaf, 26, 60))
+
+
 def test_a_whole_crowd_that_falls_silent_delays_nobody():
     """That is how a recording ends."""
     world = World(1, [Fault("stall", n, BEGAN, BEGAN + 99) for n in range(REGIONS)]).run()
