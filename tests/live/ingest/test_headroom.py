@@ -21,6 +21,12 @@ class Bus(Inbox):
         self.put(Message(subject, data))
 
 
+def done_through(pacer):
+    """No entry from before this time waits for a tick."""
+    firsts = (log.waiting[0].begins for log in pacer._logs.values() if log.waiting)
+    return min([pacer.now, *firsts])
+
+
 async def drain(engine_per_s, backlogs, transit_s, seconds=30, link_per_s=np.inf):
     """Returns the old receptions judged a second, and the shard's longest lag."""
     pacer, bus = Pacer(0.0, dict.fromkeys(range(LOGS), Consumed())), Bus()
@@ -42,7 +48,7 @@ async def drain(engine_per_s, backlogs, transit_s, seconds=30, link_per_s=np.inf
             pacer.offer(*on_the_way.popleft()[1:], clock)
         if due:
             pacer.advance(due.now, due.consumed)
-            lag_s = max(lag_s, clock - transit_s - pacer.done_through)
+            lag_s = max(lag_s, clock - transit_s - done_through(pacer))
             if pacer.backlogs:
                 await Headway(0, pacer.kept_up_until, pacer.backlogs).send(bus)
     return (judged - LIVE * pacer.now) / (seconds - 2), lag_s

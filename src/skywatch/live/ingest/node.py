@@ -423,7 +423,7 @@ class _Ingest:
         layout = self._node.newest_layout
         self._recorder.shards = layout.shards
         self._recorder.every_s = layout.tick_s  # all logs must change together
-        self._recorder.pace = self._headroom.pace(layout.shards, through - layout.tick_s)
+        self._recorder.set_pace(self._headroom, through)
         self._recorder.may_get_receipts = self._courier.may_get_receipts
         batch = self._batcher.cut(sweep, now)
         if self._reach.is_cut_off:

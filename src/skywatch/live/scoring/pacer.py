@@ -20,7 +20,7 @@ from typing import Final, NamedTuple
 
 from skywatch.core.intake.records import TICK_S, Batch
 from skywatch.formats.tick import Consumed, Progress
-from skywatch.live.ingest.for_scorers.patience import MOST_PATIENCE_S, SLOW_SPENDING, patience_after
+from skywatch.live.ingest.for_scorers.patience import SLOW_SPENDING, patience_after
 
 GRACE_S: Final = 0.3
 LONG_GRACE_S: Final = 1.5
@@ -104,6 +104,7 @@ class _Log:
     oldest: float = math.inf  # of the receptions that a draft has taken
     idle: bool = False  # its node last said that it had nothing to record
     patience_s: float = 0.0  # it is not passed over while it has any
+    granted_s: float = 0.0  # the most of that which it can earn back
     stalled_at: float = -math.inf  # the uptime at which its node last said that it was
     moved_at: float = -math.inf  # and at which `reached` last rose
     arrivals: deque[tuple[float, float]] = field(default_factory=deque)  # (uptime, `reached`)
@@ -124,10 +125,14 @@ class _Log:
     def reach(self, through: float, uptime_s: float) -> None:
         if through > self.reached:
             if self.patience_s > 0:
-                earned_s = (through - self.reached) / LEAST_SPEED
-                self.patience_s = min(self.patience_s + earned_s, MOST_PATIENCE_S)
+                earned_s = (through - self.reached) / LEAST_SPEED * self.discount(uptime_s)
+                self.patience_s = min(self.patience_s + earned_s, self.granted_s)
             self.reached, self.moved_at = through, uptime_s
             self.arrivals.append((uptime_s, through))
+
+    def discount(self, uptime_s: float) -> float:
+        """A node that is heard earns as slowly as it spends, so its log too must gain."""
+        return SLOW_SPENDING if uptime_s < self.stalled_at + _HEARD_S else 1.0
 
     def reached_by(self, uptime_s: float) -> float:
         return max((through for at, through in self.arrivals if at <= uptime_s), default=0.0)
@@ -173,6 +178,7 @@ class Pacer:
         self._backlog_at = -math.inf  # the uptime at which a tick last took any
         self._transit_s = 0.0  # how old input is as it falls due, when the shard has waited for it
         self._has_waited = False
+        self._booted = 0.0  # the cluster time at which the uptime was 0
         self._logs = {each: _Log(read, reached=read.through) for each, read in consumed.items()}
 
     def add_log(self, ingest: int) -> None:
@@ -199,15 +205,14 @@ class Pacer:
         return sum(log.has_backlog for log in self._logs.values())
 
     @property
-    def done_through(self) -> float:
-        """No entry from before this time waits for a tick."""
-        waiting = (log.waiting[0].begins for log in self._logs.values() if log.waiting)
-        return min([self.now, *waiting])
-
-    @property
     def kept_up_until(self) -> float:
-        """The cluster time at which that input fell due. Distance is no lack of time."""
-        return self.done_through + self._transit_s
+        """It has judged all that was here and due by this cluster time.
+
+        Neither distance nor a log's own lateness is a lack of time.
+        """
+        firsts = (log.waiting[0] for log in self._logs.values() if log.waiting)
+        due = (max(it.begins + self._transit_s, it.arrived_s + self._booted) for it in firsts)
+        return min([self.now + self._transit_s, *due])
 
     @property
     def is_waiting(self) -> bool:
@@ -251,6 +256,7 @@ class Pacer:
 
     def propose(self, clock: float, uptime_s: float) -> TickInput | None:
         """The next tick's input, unless none is due."""
+        self._booted = clock - uptime_s
         self._count_patience(clock, uptime_s)
         now = self._next_time(clock, uptime_s)
         # A tick may leave the time as it is, to make room for a log whose queue is full of old
@@ -295,15 +301,15 @@ class Pacer:
         """It is given as the shard resumes, spent by holding it up, and ends once on time."""
         away_s, lag_s = uptime_s - self._busy_at, clock - self.now
         for log in self._holding_up:
-            heard = uptime_s < log.stalled_at + _HEARD_S
-            spent_s = away_s * (SLOW_SPENDING if heard else self._spending)
+            spent_s = away_s * min(log.discount(uptime_s), self._spending)
             log.patience_s -= min(spent_s, self._most_spent_s)
         self._holding_up = []
         for log in self._logs.values():
             if lag_s <= BEHIND_S and log.reached > clock - PROMPT_S:
                 log.patience_s = 0.0
             elif min(away_s, lag_s) > BEHIND_S and not log.is_behind(self.now - READ_AHEAD_S):
-                log.patience_s = max(log.patience_s, patience_after(min(away_s, lag_s)))
+                granted_s = patience_after(min(away_s, lag_s))
+                log.patience_s = log.granted_s = max(log.patience_s, granted_s)
         if self.is_waiting:
             self._busy_at = uptime_s
 
@@ -352,7 +358,7 @@ class Pacer:
         logs = list(self._logs.values())
         awaited = [log for log in logs if not log.is_behind(self.now)] or [*logs]
         overdue = max((log.reached_by(uptime_s - LONG_GRACE_S) for log in logs), default=0.0)
-        if clock - self.now > BEHIND_S:
+        if clock - self._transit_s - self.now > BEHIND_S:  # or the long grace would keep it so
             awaited += [log for log in logs if log.moved_at > uptime_s - LONG_GRACE_S]
         else:
             overdue = max(overdue, _half([log.reached_by(uptime_s - GRACE_S) for log in awaited]))

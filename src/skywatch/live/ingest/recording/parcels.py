@@ -23,6 +23,7 @@ import numpy as np
 from skywatch.base.jit import Array, kernel
 from skywatch.core.intake.records import BACKLOG, EXCESS, Batch, empty_batch, joined
 from skywatch.formats.receptions import Header, next_parcel, unrecorded_parcels
+from skywatch.live.ingest.for_scorers.headroom import Headroom
 from skywatch.live.ingest.recording.roster import Roster
 from skywatch.live.ingest.recording.spares import Lot, Spares
 
@@ -203,6 +204,14 @@ class Parcels:
     def _follow(self, last: Header) -> None:
         self._last, self.through = last, max(self.through, last.through)
         self._next = max(self._next, next_parcel(last))
+
+    def set_pace(self, headroom: Headroom, through: float) -> None:
+        """Before that tick is added. A starved node has few ticks, so each stands for longer.
+
+        Nor has it heard the shards since its last, which is no sign that they are behind.
+        """
+        since_s = min(max(through - self.through, self.every_s), FRESH_S)
+        self.pace = headroom.pace(self.shards, through - since_s) * since_s / self.every_s
 
     def add(
         self, batch: Batch, through: float, more_to_come: bool, lots: Sequence[Lot] = ()
