@@ -285,6 +285,8 @@ class Registry:
         self.invitations: dict[bytes, Invitation] = {}
         self.airspace: dict[str, list[Airspace]] = {}  # by key; a change makes a new dict
         self.newest_rows: dict[str, int] = {}  # by receiver's id
+        self.added: dict[str, float] = {}  # when each operator was, if that is known
+        self.redrawn: dict[str, float] = {}  # and when its region or fleet last changed
         self.keyed_rows: dict[str, int] = {}  # the newest when its owner's key was made or restored
         self.settings = Settings()
         self.retention_set = 0.0  # when an administrator last set or shortened it
@@ -362,7 +364,13 @@ class Registry:
 
     def apply(self, change: Change) -> None:
         self._set_feeders(change)
-        self.all_operators.update((operator.id, operator) for operator in change.operators)
+        for operator in change.operators:
+            before, self.all_operators[operator.id] = self.all_operators.get(operator.id), operator
+            if change.author and self.version and not change.restored:
+                if not before:
+                    self.added[operator.id] = change.author.time
+                elif before.revoked or before.region != operator.region:
+                    self.redrawn[operator.id] = change.author.time
         self.tokens.update((token.digest, token) for token in change.tokens)
         for receiver_id, owner in change.owners.items():
             self._set_owner(receiver_id, owner)

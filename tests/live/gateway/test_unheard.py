@@ -7,6 +7,7 @@ import random
 import time
 from collections import deque
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from skywatch.base import hexagons
 from skywatch.cluster import edits
 from skywatch.cluster.logs import INTERFERENCE
+from skywatch.cluster.registry import Author, Change, Operator, Registry
 from skywatch.formats.reports import COLUMNS, Passes
 from skywatch.formats.steps import Position, Step, encode_step
 from skywatch.live.delivery import passes
@@ -72,7 +74,8 @@ async def test_the_public_map_says_so_too(rig, api):
     await rig.edit(edits.configure(rig.registry, public_map_after_hours=24))
     await until(lambda: api.gateway.app[GATEWAY].node.registry.version == rig.registry.version)
     answer = await api.ask("get", "/v1/public/interference", params={"day": "2023-11-15"})
-    assert answer["unheard"] == [{"since": MIDNIGHT, "until": MIDNIGHT + 86_400, "gap": None}]
+    whole = {"since": MIDNIGHT, "until": MIDNIGHT + 86_400, "gap": None, "other_region": False}
+    assert answer["unheard"] == [whole]
 
 
 async def test_every_answer_names_a_silent_district_and_a_search_has_its_size_then(
@@ -150,7 +153,7 @@ def test_every_stop_and_silence_is_listed_and_no_other_time(seed, tmp_path):
     for since, end, is_hearing in stretches:
         window = Window(since + 21, max(end, since + 21))  # a run is known to the nearest step
         for asked in window, replace(window, since=chance.uniform(window.since, window.until)):
-            spans = unheard(tables, "west", asked, stretches[-1][1])
+            spans = unheard(tables, Registry(), "west", asked, stretches[-1][1])
             lacking_s = sum(span.until - span.since for span in spans)
             assert lacking_s == pytest.approx(0 if is_hearing else asked.until - asked.since)
 
@@ -161,4 +164,35 @@ def test_a_quick_restart_is_listed_and_a_failover_as_long_is_not(ticks, is_liste
     steps = (Step(at, Position(0, [number]), [], {}, None) for at, number in times.items())
     tables = AlertTables("")
     tables.add([Entry(n, encode_step(it), n // 3) for n, it in enumerate(steps, 1)])
-    assert unheard(tables, None, Window(100.0), 150.0) == [Unheard(115.0, 127.0)] * is_listed
+    assert (
+        unheard(tables, Registry(), None, Window(100.0), 150.0)
+        == [Unheard(115.0, 127.0)] * is_listed
+    )
+
+
+def test_the_time_before_an_operator_had_its_region_is_no_all_clear():
+    def put(time, name, region, **fields):
+        operator = Operator(name, msgspec.Raw(region), **fields)
+        registry.apply(Change(operators=[operator], author=Author(time, "admin")))
+
+    def listed(name):
+        return unheard(tables, registry, name, Window(100.0), 200.0)
+
+    steps = (Step(at, Position(0, [10 * at]), [], {}, None) for at in range(100, 201, 10))
+    tables, registry = AlertTables(""), Registry()
+    tables.add([Entry(n, encode_step(it), 0) for n, it in enumerate(steps, 1)])
+    put(90, "old", b"a")
+    put(130, "new", b"a")
+    put(140, "old", b"a", resolution_km=5)
+    assert (listed("old"), listed("new")) == ([], [Unheard(100, 130)])
+    put(150, "new", b"b")
+    assert listed("new") == [Unheard(100, 130), Unheard(130, 150, other_region=True)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unheard-is-inexact")
+def test_a_stop_of_four_seconds_is_listed():
+    times = {100.0: 0, 115.0: 150, 130.0: 260, 145.0: 410}
+    steps = (Step(at, Position(0, [number]), [], {}, None) for at, number in times.items())
+    tables = AlertTables("")
+    tables.add([Entry(n, encode_step(it), n // 3) for n, it in enumerate(steps, 1)])
+    assert unheard(tables, Registry(), None, Window(100.0), 150.0)

@@ -8,7 +8,7 @@ const overlapS = (each, since, until) => Math.max(Math.min(each.until, until) - 
 
 /** For how much of a period nothing was judged anywhere. */
 export const deafS = (unheard, since, until) =>
-  unheard.reduce((sum, each) => sum + (each.gap ? 0 : overlapS(each, since, until)), 0);
+  unheard.reduce((sum, each) => sum + (each.gap || each.other_region ? 0 : overlapS(each, since, until)), 0);
 
 /** Whether that is so for all of it that has passed. */
 export const wasDeaf = ({ unheard, since, until, time = until }) =>
@@ -16,11 +16,11 @@ export const wasDeaf = ({ unheard, since, until, time = until }) =>
 
 export function unheardNote(unheard = []) {
   if (!unheard.length) return null;
-  const line = ({ since, until, gap }) =>
+  const line = ({ since, until, gap, other_region }) =>
     html(
       "p",
       {},
-      gap ? link({ gap }, "Partly blind") : "Nothing was heard",
+      gap ? link({ gap }, "Partly blind") : other_region ? "Your region was different" : "Nothing was heard",
       since ? ` from ${utc(since)}` : "",
       until < 1e10 ? ` until ${(until - since < 43_200 ? timeOfDay : utc)(until)}.` : " on.",
     );

@@ -10,10 +10,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 import shapely
+from msgspec.structs import replace
 
 from skywatch.base import squares
 from skywatch.base.unix_time import LATEST
-from skywatch.cluster.registry import Operator
+from skywatch.cluster.registry import Operator, Registry
 from skywatch.core.coverage.roll import ROUND_S, SILENT_ROUNDS
 from skywatch.formats.regions import region_polygons
 from skywatch.live.delivery.excerpts import DELAYED_S, Watermark
@@ -52,24 +53,27 @@ class Unheard(msgspec.Struct):
     since: float
     until: float
     gap: str | None = None  # None if it was so everywhere
+    other_region: bool = False  # it was heard, but the operator's region was not yet today's
 
 
 def unheard(
-    history: AlertTables, operator: str | None, window: Window, now: float
+    history: AlertTables, registry: Registry, operator: str | None, window: Window, now: float
 ) -> list[Unheard]:
     """The same for the past, in an operator's region or else in the whole network.
 
     The future is listed only for a window that lies wholly in it.
     """
     since, until = window.since, min(window.until, now if window.since <= now else LATEST)
-    edges = [since, *chain(*history.runs(since, until)), until]
+    added = registry.added.get(operator or "", 0.0)
+    edges = [since, *(max(each, added) for each in chain(*history.runs(since, until))), until]
     found = [*map(Unheard, edges[::2], edges[1::2])]
     if operator:
+        found.append(Unheard(added, registry.redrawn.get(operator, 0.0), other_region=True))
         for gap in history.gaps(operator, Window(since, until + _FOUND_S))[0]:
             found.append(
                 Unheard(gap.since - _FOUND_S, gap.issued if gap.ending else until, gap.gap)
             )
-    cut = (Unheard(max(it.since, since), min(it.until, until), it.gap) for it in found)
+    cut = (replace(it, since=max(it.since, since), until=min(it.until, until)) for it in found)
     return sorted((it for it in cut if it.since < it.until), key=lambda it: it.since)
 
 

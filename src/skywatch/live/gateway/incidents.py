@@ -94,8 +94,8 @@ def dated(
 
 async def unheard_in(request: web.Request, operator: str | None, window: Window) -> list[Unheard]:
     """Every answer about a period has this."""
-    now = request.app[GATEWAY].node.now()
-    return await request.app[INDEX].ask(lambda history: unheard(history, operator, window, now))
+    node, index = request.app[GATEWAY].node, request.app[INDEX]
+    return await index.ask(lambda past: unheard(past, node.registry, operator, window, node.now()))
 
 
 def summary(gateway: Gateway, operator: str, story: Story) -> dict[str, Any]:

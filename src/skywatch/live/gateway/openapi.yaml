@@ -782,7 +782,8 @@ components:
         properties:
           since: { type: number }
           until: { type: number }
-          gap: { type: [string, "null"], description: Null if nothing was judged anywhere. }
+          gap: { type: [string, "null"], description: Null if nothing was judged for this operator. }
+          other_region: { type: boolean, description: The operator had another region or fleet then. }
     Partial:
       type: boolean
       description: An ingest node is out of reach or behind. What only it heard may come late.

@@ -86,7 +86,8 @@ def as_csv(made: dict[str, Any], unheard: list[Unheard]) -> str:
             writer.writerows([by, name, *row] for row in daily if row[1])
     for each in unheard:
         day, minutes = _day(each.since), round((each.until - each.since) / 60, 1)
-        writer.writerow(["unheard", each.gap or "everywhere", day, None, None, minutes])
+        name = each.gap or ("another region" if each.other_region else "everywhere")
+        writer.writerow(["unheard", name, day, None, None, minutes])
     return text.getvalue()
 
 
