@@ -17,7 +17,7 @@ matters, since [an owner has a key](../probation.md). Two earlier leaks were [to
 **Encrypting all of a backup.** Sites are in the registry, in every model, and in the receptions' arrival times, so nothing less hides them. `backup --encrypt` now does that, each entry and file by itself,
 so a run still copies only what is new, and mends only what is damaged. A public key would not do, since each run reads the backup. A wrong key makes everything look damaged, so it is refused before anything is mended.
 
-**Why it is not the default for a folder.** We wanted a default that hides the sites, and that still restores on another machine for a program written for 0.6. Such a program may keep only the folder: a cluster with no
+**The default for a folder.** We wanted a default that hides the sites, and that still restores on another machine for a program written for 0.6. Such a program may keep only the folder: a cluster with no
 webhook or store wrote no key, later runs needed none, and `--without-secrets` was promised if it was lost. Now take two worlds. In one the administrator has the folder, and the machines are gone. In the other a thief has it.
 `restore` gets the same bytes in both, and a restored cluster must know the sites to judge anything. So both get the sites, or neither gets anything. No cipher changes that. These were weighed:
 
@@ -31,10 +31,10 @@ webhook or store wrote no key, later runs needed none, and `--without-secrets` w
 | round the sites | no, for the same reason | Every timing check needs them to metres. |
 | refuse until `--encrypt` or `--no-encrypt` is given | by choice | Every scheduled job that begins a new folder stops making backups. |
 
-A leak needs a second failure, that somebody gets the files, which only their owner may read. A lost key needs only the failure that backups are for. So a folder stays plain, and a new backup says once what it shows.
-A store is usually somebody else's, so there the default is to encrypt.
+We first kept a folder plain, since a leak needs a second failure, and a lost key needs only the one that backups are for. But that left volunteers' homes to an option and a warning, and they have no say in either.
+So a new backup is now encrypted, with its key beside the folder, where a plain `restore` finds it. **The cost is the first row's:** a job that begins a new folder and keeps only that has no backup. Every run names the key, and the changelog has the step.
+A job that brings an earlier backup up to date is unchanged.
 
-**Open.** A default backup to a folder shows sites to whoever can read it. Any member's folder controls the cluster. Whoever overhears a plain Beast feeder can still feed as it.
-The default storage server is still a third party's build.
+**Open.** Any member's folder controls the cluster. Whoever overhears a plain Beast feeder can still feed as it. The default storage server is still a third party's build.
 
-**Tests.** tests/history/archive/test_encrypted_backups.py. test_sealing.py stages the two worlds and checks the files' modes. Its `test_a_backup_gives_away_no_site_by_default` is expected to fail.
+**Tests.** tests/history/archive/test_encrypted_backups.py. test_sealing.py stages the two worlds and checks the files' modes. It and tests/cluster/test_end_to_end.py check the default. The expected failure in test_sealing.py shows what a member's folder holds.

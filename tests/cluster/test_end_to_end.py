@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import shutil
 from collections import Counter
 
 import numpy as np
@@ -91,6 +92,9 @@ def test_a_backup_restores_into_a_new_cluster(run, tmp_path):
     old.run("backup", "--out", backup)
     receptions = exported(old, tmp_path / "old.parquet")
     old.stop()
+    alone = shutil.copytree(backup, tmp_path / "elsewhere" / "backup")
+    assert "is encrypted" in skywatch("restore", alone, "--out", folder, check=False).stderr
+    assert "--no-encrypt" in skywatch("views", backup, check=False).stderr
     skywatch("restore", backup, "--out", folder)
     files = old.folder.with_name("receivers.csv"), old.folder.with_name("operators.geojson")
     with Cluster.up(folder, *files) as new:

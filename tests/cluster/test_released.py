@@ -149,7 +149,7 @@ async def test_its_marks_are_kept(old):
 def test_a_backup_of_both_formats_restores_and_then_thins(old, old_pythons, tmp_path):
     if (old.release, old.cluster.folder.name) != ("cb68ade", "cluster"):
         pytest.skip("once is enough")
-    old.cluster.run("backup", "--out", tmp_path / "backup")
+    old.cluster.run("backup", "--out", tmp_path / "backup", "--no-encrypt")
     paths = (tmp_path / "backup").glob("archive/segments/*/*/manifest.json")
     assert {decode_manifest(path.read_bytes()).format for path in paths} == {
         "archive/1",

@@ -32,13 +32,13 @@ from skywatch.history.backups.places import Backup, updating
 @click.option(
     "--key",
     type=click.Path(dir_okay=False, path_type=Path),
-    help="Where to write the key that opens its secrets, once it has any. By default OUT.key.",
+    help="Where to write the key that opens it, or its secrets. By default OUT.key.",
 )
 @click.option(
     "--encrypt/--no-encrypt",
-    default=None,  # not for a folder, since a lost key loses all: journal/bugs/secrets-spread.md
-    help="Encrypt all of a new backup, which by default only one in a store is. Every later run, "
-    "and any restore, then needs the key.",
+    default=None,
+    help="A new backup is encrypted, unless you say not. Every later run, and any restore, then "
+    "needs the key. An earlier backup stays as it is.",
 )
 def command(
     config: Config,
@@ -52,8 +52,7 @@ def command(
     """Copy all of a running cluster's data. An earlier backup is brought up to date."""
     place = store_at(out, endpoint, region) if is_url(out) else FOLDER(out)
     with updating(place, config.folder, recheck) as found:
-        is_undecided = encrypt is None and found.is_new
-        encrypt = bool(encrypt or (is_undecided and found.bucket))
+        encrypt = found.is_new if encrypt is None else encrypt
         if encrypt and found.bucket and not key:
             raise InputError(
                 "a backup in a store is encrypted, since it shows where volunteers live: give "
@@ -63,12 +62,6 @@ def command(
         asyncio.run(back_up(config, backup))
         if advice := _about_key(backup):
             click.echo(advice, err=True)
-        if is_undecided and not encrypt and not backup.is_marked_encrypted():
-            click.echo(
-                "Whoever can read this backup can see where volunteers live. Keep it private, "
-                "or begin one with --encrypt, which only its key can restore.",
-                err=True,
-            )
     click.echo(f"Backed up to {out}")
 
 

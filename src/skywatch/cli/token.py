@@ -16,7 +16,7 @@ from skywatch.cluster.registry import TOKEN_ROLES, TokenRole
 @click.option(
     "--name",
     default="",
-    help="Who or what holds it, for the audit log. Each name has its own cursor in the alerts.",
+    help="Who or what holds it, for the audit log. With `deliver`, each name has its own cursor.",
 )
 @click.option(
     "--role",

@@ -20,6 +20,8 @@ def views_sql(folder: Path | str, days: str = "*") -> str:
     `folder` is a cluster's, a backup's or an archiver's. `days` is a pattern such as "2027-01-*".
     """
     root = Path(folder).resolve()
+    if (root / "encrypted").exists():
+        raise InputError(f"{folder} is an encrypted backup: make one with --no-encrypt to read it")
     found = (it for under in _SEGMENTS for it in root.glob(f"{under}/{days}/{'[0-9]' * 8}"))
     copies = sorted(found)  # each segment is on several machines
     segments = {int(each.name): each for each in copies if _is_whole(each)}

@@ -13,11 +13,13 @@ from skywatch.cli import backup as backup_command
 from skywatch.cluster.backups import sealing
 from skywatch.cluster.backups.folder import LOGS_FILE
 from skywatch.cluster.backups.restore import registry_in
+from skywatch.cluster.config import load_config
 from skywatch.cluster.registry import FORMAT, Change, Operator, Webhook, pack_region
 from skywatch.history.backups import making
 from skywatch.history.backups.places import Backup
 from skywatch.history.backups.taking import take
 from tests.history.archive.test_backing_up import back_up
+from tests.support.cluster import skywatch, write_operators
 
 HOOK = Webhook("https://hooks.test/private-path", "whsec_private", former_secret="whsec_private2")
 
@@ -142,7 +144,25 @@ def test_only_its_owner_can_read_a_backup_in_a_folder_that_all_may_enter(run, tm
     assert len(modes) > 2 and set(modes) == {0o600}
 
 
+@pytest.mark.parametrize("was_plain", [False, True])
+def test_a_new_backup_is_encrypted_by_default_and_an_earlier_one_stays_as_it_is(
+    run, tmp_path, monkeypatch, was_plain
+):
+    if was_plain:
+        run(lambda rig: back_up(rig, tmp_path / "backup"))
+    monkeypatch.setattr(backup_command, "back_up", backing_up := mock.AsyncMock())
+    monkeypatch.setattr(backup_command, "_about_key", mock.Mock(return_value=None))
+    config, out = mock.Mock(folder=tmp_path), str(tmp_path / "backup")
+    backup_command.command.callback(config, out, None, "", True, None, None)
+    assert backing_up.call_args.args[1].encrypt != was_plain
+
+
 @pytest.mark.xfail(reason="secrets-spread", strict=True, raises=AssertionError)
-def test_a_backup_gives_away_no_site_by_default(run, tmp_path):
-    run(lambda rig: back_up(rig, tmp_path / "backup"))
-    assert not registry_in(tmp_path / "backup").receivers
+def test_no_two_machines_share_the_password_of_storage(tmp_path):
+    """With it, any machine's folder can rewrite the registry."""
+    skywatch("simulate", "honest", "--world-only", "--out", tmp_path / "world")
+    files = [f"--receivers={tmp_path}/world/receivers.csv"]
+    files += [f"--operators={write_operators(tmp_path / 'regions.geojson', ['world'])}"]
+    skywatch("init", *(f"m{n}=10.0.0.{n}" for n in (1, 2, 3)), *files, "--out", tmp_path / "fleet")
+    one, other = (load_config(tmp_path / "fleet" / name) for name in ("m1", "m2"))
+    assert one.password != other.password
