@@ -321,3 +321,16 @@ async def test_a_token_signs_in_with_its_prefix_and_is_signed_out_when_revoked(o
     await expect(page.locator("#sign-in")).to_be_visible()
     await page.wait_for_timeout(3000)  # longer than it takes to doubt a connection
     await expect(page.locator("#banner")).to_contain_text("Signed out")
+
+
+@pytest.mark.parametrize("path", ["area-events", "coverage/gaps"])
+async def test_it_says_when_only_events_or_gaps_are_delayed(opened, path):
+    async def delayed(route):
+        await route.fulfill(json=await (await route.fetch()).json() | {"delayed": True})
+
+    rig, page = opened
+    await page.route(f"**/v1/{path}", delayed)
+    fly(rig, lambda seq: [verdict(1, WEST, seq=seq)])
+    await page.goto("/#token=west")
+    await expect(page.get_by_role("alert")).to_contain_text("Area events or gaps are delayed")
+    await page.unroute_all(behavior="ignoreErrors")

@@ -252,3 +252,22 @@ async def test_books_are_the_same_for_every_writer_and_their_ledger_stays_short(
     await reader.drop_all_but({"x"})
     await writers[1].read()
     assert not writers[1].of("y") and writers[1].of("x") == reader.of("x")
+
+
+@pytest.mark.parametrize(("notice_at", "kind"), [(125, "area_event"), (400, "incident")])
+async def test_a_victim_waits_longer_while_events_are_late_but_not_for_ever(notice_at, kind):
+    history, posted = History("west", 1_800_000_000), []
+    history.add_event("area-0", notice_at, 500)
+    history.add_spoof(Random(0), 100, "area-0", joins=notice_at, closes=450)
+    hook = Webhook("", "", area_events=True, format="slack")
+
+    async def post(pages):
+        posted.extend(page.kind for page in pages)
+
+    ledger = await World(0).store("a").ledger("pages")
+    sender = await pagers(history, hook, ledger, lambda: history.at(seconds), post)()
+    sender.are_events_late = lambda: seconds < notice_at
+    for seconds in range(100, 143):
+        history.run_to(seconds)
+        await sender.turn()
+    assert posted == [kind]

@@ -27,6 +27,7 @@ from skywatch.cluster.registry import Filters, Webhook
 from skywatch.formats.alerts import Alert, Delivery
 from skywatch.live.airspace.chart import Charts
 from skywatch.live.delivery.cursors import Cursors
+from skywatch.live.delivery.heartbeat import Heartbeats, Job
 from skywatch.live.delivery.paging.bodies import Bodies
 from skywatch.live.delivery.paging.books import Books, Line, book_of, digest
 from skywatch.live.delivery.paging.pager import Pager
@@ -40,6 +41,7 @@ LONGEST_RETRY_AFTER_S = 3600.0
 FAILING_S = 2.0
 SAVE_CURSOR_S = 0.5
 """A successor posts again what was accepted in this long."""
+_LATE_S = 2.0  # by which events may trail alerts
 _POLL_S = 0.25
 
 _FAILING = Gauge(
@@ -82,10 +84,10 @@ async def post_all(
     alerts = await SavedAlerts.load(await node.store.log(ALERTS))
     async with asyncio.TaskGroup() as group:
         group.create_task(alerts.follow())
-        group.create_task(alerts.listen(node.store.bus))
+        group.create_task((beats := Heartbeats(alerts)).follow(node.store.bus))
         while not is_on_duty():
             await asyncio.sleep(_POLL_S / 5)
-        await Webhooks(node, alerts, is_on_duty).run(tell or partial(show, node))
+        await Webhooks(node, alerts, beats, is_on_duty).run(tell or partial(show, node))
 
 
 def show(node: Node, failing: Failing) -> None:
@@ -102,10 +104,13 @@ def show(node: Node, failing: Failing) -> None:
 
 
 class Webhooks:
-    def __init__(self, node: Node, alerts: SavedAlerts, is_on_duty: Callable[[], bool]) -> None:
+    def __init__(
+        self, node: Node, alerts: SavedAlerts, beats: Heartbeats, is_on_duty: Callable[[], bool]
+    ) -> None:
         self._node, self._saved, self._topics = node, alerts, Topics(alerts, node.now)
         self._lease = Lease(node, lambda: alerts.time)
         self._charts, self._is_on_duty = Charts(node.registry), is_on_duty
+        self._are_events_late = lambda: beats.through(Job.EVENTS) < beats.through() - _LATE_S
         self._trying_since: dict[_Sender, float] = {}
 
     async def run(self, tell: Callable[[Failing], None]) -> None:
@@ -218,7 +223,8 @@ class Webhooks:
 
         operator, hook, _ = sender
         known = book_of(operator, hook), self._books, self._topics, seqs
-        pager = Pager(operator, hook, *known, self._node.now, bodies.page, post, save_cursor)
+        means = self._node.now, bodies.page, post, save_cursor, self._are_events_late
+        pager = Pager(operator, hook, *known, *means)
         while True:
             if not (self._may_post() and await pager.turn()):
                 await asyncio.sleep(_POLL_S)

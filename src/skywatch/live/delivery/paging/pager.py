@@ -29,6 +29,8 @@ from skywatch.live.delivery.paging.topics import (
 
 LONE_AFTER_S = 10.0
 """An incident waits this long for its page. By then an event's first notice has come."""
+LATE_EVENTS_S = 30.0
+"""And up to this much longer while events are behind, which outlasts a hung watcher."""
 REMIND_S = 60.0
 """Alertmanager forgets everything when it restarts, so it is told again this often."""
 REPEAT_ENDS_S = 300.0
@@ -49,6 +51,7 @@ class Pager:
     word: Callable[[Subject], Page]  # slow, so it runs in a thread
     post: Callable[[list[Page]], Awaitable[None]]  # returns once they are accepted
     save_cursor: Callable[[Topic, int], Awaitable[None]]
+    are_events_late: Callable[[], bool] = lambda: False
     _subjects: dict[str, Subject] = field(default_factory=dict)
     _read_at: dict[str, float] = field(default_factory=dict)  # each subject's first message
     _ended_events: dict[str, AreaEvent] = field(default_factory=dict)  # which may be long forgotten
@@ -103,6 +106,7 @@ class Pager:
 
     async def _changes(self, is_reminding: bool) -> dict[str, Line | None]:
         now, changes = self.now(), dict[str, Line | None]()
+        wait_s = LONE_AFTER_S + LATE_EVENTS_S * self.are_events_late()
         for name, line in self._book.items():
             if not line.page.until and name not in self._subjects:
                 changes[name] = _ended(line, now, UNFOLLOWED)
@@ -115,7 +119,7 @@ class Pager:
             if known and not known.page.until:
                 if is_over(subject) or self._is_folded(known, subject) or is_reminding:
                     changes[name] = await self._brought_up_to_date(known, subject)
-            elif isinstance(subject, Alert) and now < self._read_at[name] + LONE_AFTER_S:
+            elif isinstance(subject, Alert) and now < self._read_at[name] + wait_s:
                 continue
             elif not (known and is_over(subject)) and self._needs_page(subject, jam):
                 page, is_jam = await self._worded(subject, known), is_only_jamming(subject)
