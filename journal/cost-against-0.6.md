@@ -56,3 +56,17 @@ What does show is that the learner no longer takes a needless look after the sta
 | false incidents | 0 | 0 |
 
 **Thin coasts had two more false incidents,** on seeds 882000 and 882006, and neither is traced. Three against one may be chance. It comes to 0.87 in 1,000 flight-hours, which is just under the ceiling.
+
+### At 6ae6f4b2
+
+| | 24ade7bd | 6ae6f4b2 |
+| --- | --- | --- |
+| `unkind thin-coasts --seed 885000 --worlds 32` | | |
+| spoofs alerted in 5 s and in 30 s | 65.9%, 81.9% | 65.6%, 82.1% |
+| false incidents in 3,818 flight-hours | 3 | 0 |
+| pairs of clocks that were vouched for over 40 s ago, and are beyond three sigmas | 0.50% | 1.25% |
+| `detection.py everyday jamming-drag --seeds 884000 884003` | | |
+| heard messages with no verdict | 6,121 | 4,871 |
+| receivers that are back 60 s after a step in gain | 100% | 96 to 97% |
+
+The second took 22% more processor time, in one run.

@@ -4,4 +4,6 @@
 
 **Cause.** Only two or more coupled counters get zeros.
 
-It has no test yet.
+**Next.** A lone counter cannot tell its own step back from a queue, so a zero of its own could give a false `sent`. It could still vouch for copies that come at its first floor. That is untried.
+
+**Test,** expected to fail: tests/core/engine/test_lone_counter.py.
