@@ -42,7 +42,7 @@ def gateway_among(monkeypatch, own, lags_s, slow=False):
     node.store, node.now = SimpleNamespace(bus=SimpleNamespace(slow=slow)), lambda: START + now()
     feed = Feed(node)
     feed.lag_s = feed.silent_s = own
-    feed.judged_through = lambda: node.now() - own()
+    feed.issued = feed.judged_through = lambda: node.now() - own()
     watcher = rivals.Rivals(node, feed)
     node.tasks = [*map(asyncio.create_task, (watcher.watch(), watcher.compare()))]
     return node, feed, watcher
@@ -117,6 +117,17 @@ def test_a_slow_machine_ends_its_streams_as_soon_as_it_is_late(monkeypatch, lag_
         assert watcher.send_offs == send_offs
         await asyncio.sleep(4)
         assert watcher.send_offs == send_offs, "a client that came back must be served a while"
+
+    simulate(scenario, seed=0)
+
+
+@pytest.mark.parametrize("lag_s", [1.5, 3.0])
+def test_a_slow_machine_keeps_its_streams_while_only_a_shard_is_late(monkeypatch, lag_s):
+    async def scenario(_world):
+        node, feed, watcher = gateway_among(monkeypatch, lambda: lag_s, {}, slow=True)
+        feed.issued = lambda: node.now() - 0.5
+        await asyncio.sleep(30)
+        assert watcher.send_offs == 0
 
     simulate(scenario, seed=0)
 

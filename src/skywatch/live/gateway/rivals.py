@@ -60,7 +60,8 @@ class Rivals:
             in_a_row, rest_s = (in_a_row, rest_s - LOOK_S) if max(lags_s) > LATE_S else (0, 0.0)
             if len(lags_s) < PATIENCE_LOOKS or rest_s > 0:
                 continue
-            slow = node.store.bus.slow and lags_s[-1] > LATE_S and not self.are_no_better()
+            is_late_itself = node.now() - feed.issued() > LATE_S  # a late shard is so everywhere
+            slow = node.store.bus.slow and is_late_itself and not self.are_no_better()
             losing = min(lags_s) >= BEHIND_S and lags_s[-1] >= lags_s[0]
             if slow or (losing and feed.outdone_by_s() > BEHIND_S):
                 node.log.warning("ending streams", lag_s=node.facts["lag_s"], slow_machine=slow)

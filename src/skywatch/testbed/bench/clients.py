@@ -79,7 +79,8 @@ class _Notes:
         self._one_in, self._start = plan.one_in, plan.start
         self._verdicts: list[tuple[int, float, _Verdict]] = []
         self.alerts: list[dict[str, object]] = []
-        self.statuses: list[dict[str, object]] = []
+        self.statuses: dict[tuple[int, int], dict[str, object]] = {}
+        """One for each operator and half second, since `delayed` ones come three times as often."""
         self.last_busy = 0.0  # when verdicts last came, or some were known to be still to come
 
     def done_at(self, end: float) -> float:
@@ -94,7 +95,7 @@ class _Notes:
         if event.kind in ("verdicts", "late"):
             self._verdicts += [(operator, now, verdict) for verdict in _DECODE(event.raw)]
         elif event.kind == "status" and operator % 8 == 0:
-            self.statuses.append(event.data | {"arrived": now})
+            self.statuses[operator, int(2 * now)] = event.data | {"arrived": now}
 
     def hear_alert(self, operator: int, alert: dict[str, Any]) -> None:
         if alert["issued"] >= self._start:  # the cluster may hold an earlier run's
@@ -203,7 +204,7 @@ async def run_clients(
         asking.cancel()
         notes.flush(write)
     plan.write("alerts", name, pa.Table.from_pylist(notes.alerts, _ALERTS))
-    plan.write("statuses", name, pa.Table.from_pylist(notes.statuses, _STATUSES))
+    plan.write("statuses", name, pa.Table.from_pylist([*notes.statuses.values()], _STATUSES))
     if plan.fault:
         resumes = [
             stream._asdict() | {"current": listener.current_after(plan.harmed[1]), "part": name}
