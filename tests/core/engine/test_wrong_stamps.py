@@ -10,6 +10,7 @@ from skywatch.core.engine.restamping import Restamp, early_sweeps, restamped
 from skywatch.core.intake.clock import COUNTS_PER_S
 from skywatch.core.intake.records import CLOCKED, RECEPTION, empty_batch
 from skywatch.core.model.radios import unknown_radios
+from skywatch.formats.receptions import numbered
 from tests.core.engine.wrong_stamps import GAINS, WRONG, count, draw, with_running_clocks
 
 NOW, ZERO = 1_800_000_000.0, 1_799_999_000.0
@@ -63,6 +64,39 @@ def test_one_counter_that_leaps_in_a_backlog_moves_nothing():
     assert early_sweeps([copies[3:4]], radios, NOW, []), "alone, it passes for a woken node's"
     assert not early_sweeps([copies[3:4]], radios, NOW, [], is_behind=True)
     assert not early_sweeps([copies[:8], copies[8:]], radios, NOW, [])
+
+
+def entry_of_two_sweeps(early_s, delay_s=0.0):
+    """In a log's order. Each receiver's zero and delay put its copies that much later."""
+    radios, copies = unknown_radios(len(early_s)), np.zeros((2, len(early_s)), RECEPTION)
+    radios["zero"], radios["zero_ends"], radios["delay_s"] = ZERO, NOW + 300, delay_s
+    radios["connection"], copies["flags"], copies["receiver"] = 0, CLOCKED, range(len(early_s))
+    copies["server_time"] = [[NOW - 1.7], [NOW - 1.5]]
+    copies["clock"] = (copies["server_time"] + early_s - delay_s - ZERO) * COUNTS_PER_S
+    return numbered(copies.ravel(), 0), radios
+
+
+@pytest.mark.parametrize(("early", "moved"), [(1, 0), (5, 0), (15, 2)])
+def test_the_receivers_of_a_sweep_vote_together_though_its_entry_has_another(early, moved):
+    copies, radios = entry_of_two_sweeps(1.0 * (np.arange(20) < early))
+    assert len(early_sweeps([copies], radios, NOW, [])) == moved
+
+
+@pytest.mark.parametrize(("connection", "moved"), [(0, 2), (1, 0)])
+def test_copies_that_come_by_a_faster_path_show_no_wrong_clock(connection, moved):
+    """A spare connection's entries have just those."""
+    copies, radios = entry_of_two_sweeps(np.ones(20), delay_s=1.0)
+    copies["connection"] = connection
+    assert len(early_sweeps([copies], radios, NOW, [])) == moved
+
+
+def test_sweeps_with_no_vote_are_not_moved_for_ever():
+    radios, copies = unknown_radios(1), np.zeros(1, RECEPTION)
+    restamps = [Restamp(0, NOW - 1, NOW)]
+    for now in NOW + np.arange(0.2, 5, 0.2):
+        copies["server_time"] = now - 1
+        restamps = early_sweeps([copies], radios, now, restamps)
+    assert not restamps
 
 
 def test_late_zeros_move_no_stamp_of_a_prompt_log():

@@ -39,6 +39,7 @@ class Restamp(NamedTuple):
     ingest: int
     stamp: float
     time: float
+    is_guess: bool = False  # it begets no other, or they would go on while no zero has a say
 
 
 def warm() -> None:
@@ -60,17 +61,24 @@ def early_sweeps(
     """
     found = {each[:2]: each for each in earlier if each.time > issued - _KEPT_S}
     for copies in (receptions := [*receptions]):
-        sweeps = np.empty(len(copies), _VOTE)
-        sweeps = sweeps[: _vote(copies, radios, issued + SAME_S, sweeps)]
-        for ingest, stamp, voted, lead in sweeps.tolist() if found or sweeps["time"].any() else ():
+        if not (found or _votes(copies, radios, issued)["lead"].any()):
+            continue
+        # An entry is in the order of its receivers, so if it has several sweeps each voted alone.
+        order = np.lexsort([copies["server_time"], copies["connection"] >> 8])
+        for ingest, stamp, voted, lead in _votes(copies.take(order), radios, issued).tolist():
             sweep = Restamp(ingest, stamp, voted)
             if voted and lead == 1 and (is_behind or _is_in_backlog(sweep, receptions)):
                 voted = 0.0
-            own = (it for it in found.values() if it.ingest == ingest)
+            own = (it for it in found.values() if it.ingest == ingest and not it.is_guess)
             guesses = (stamp + it.time - it.stamp for it in own if it.stamp <= stamp < it.time)
             if time := voted or min(max(guesses, default=0.0), issued):
-                found.setdefault((ingest, stamp), Restamp(ingest, stamp, time))
+                found.setdefault((ingest, stamp), Restamp(ingest, stamp, time, not voted))
     return [*found.values()]
+
+
+def _votes(copies: Array, radios: Array, issued: float) -> Array:
+    sweeps = np.empty(len(copies), _VOTE)
+    return sweeps[: _vote(copies, radios, issued + SAME_S, sweeps)]
 
 
 def _is_in_backlog(sweep: Restamp, receptions: Iterable[Array]) -> bool:
@@ -87,7 +95,7 @@ def restamped(batch: Batch, radios: Array, restamps: Sequence[Restamp]) -> Batch
         return batch
     batch = batch._replace(receptions=batch.receptions.copy(), unplaced=batch.unplaced.copy())
     for copies in (batch.receptions, batch.unplaced):
-        _mend(copies, radios, np.array(restamps, _SWEEP))
+        _mend(copies, radios, np.array([each[:3] for each in restamps], _SWEEP))
     return batch
 
 
@@ -102,7 +110,10 @@ def _vote(copies: Array, radios: Array, latest: float, sweeps: Array) -> int:
         lead = -_DECISIVE if copy.server_time > latest - _RECENT_S else lead
         if abs(lead) < _DECISIVE and (ends or after.receiver != copy.receiver):
             early_s = _early_s(copy, radios, latest)
-            lead += int(early_s - copy.lag_s > APART_S) - int(early_s <= APART_S)
+            excused_s = copy.lag_s
+            if early_s > APART_S and 0 <= radios[copy.receiver].connection != copy.connection:
+                excused_s += radios[copy.receiver].delay_s  # this path may be the faster
+            lead += int(early_s - excused_s > APART_S) - int(early_s <= APART_S)
         if ends and lead >= 0:
             sweep, count = sweeps[count], count + 1
             sweep.ingest, sweep.stamp, sweep.lead = copy.connection >> 8, copy.server_time, lead
