@@ -80,8 +80,11 @@ class Stage:
     def starve(self, machine, share, period_s, seconds):
         """All of its processes run for that share of each period."""
         root = psutil.Process(self.fleet.ask_last(machine).process.pid)
-        pids, until = [each.pid for each in root.children(recursive=True)], time.time() + seconds
         self.mark(f"{machine} has {share:.0%} of each {period_s} s")
+        self.stutter([each.pid for each in root.children(recursive=True)], share, period_s, seconds)
+
+    def stutter(self, pids, share, period_s, seconds):
+        until = time.time() + seconds
         while time.time() < until:
             for number, part in ((signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)):
                 for pid in pids:
@@ -122,6 +125,22 @@ def cut_beside_slow(stage):
         cut(stage, "dc1", 12)
 
 
+def cut_beside_starved(stage):
+    """A survivor's ingest node reads late. Halfway, the other data centre's writers pause."""
+    node = stage.fleet.nodes(role="ingest", datacenter="dc3")[0]
+    scorers = [each["pid"] for each in stage.fleet.nodes(role="scorer", datacenter="dc1")]
+    with stage.cutting("dc2"), ThreadPoolExecutor(1) as thread:
+        time.sleep(8)
+        stage.mark(f"{node['name']} is starved")
+        starving = thread.submit(stage.stutter, [node["pid"]], 0.1, 4, 60)
+        time.sleep(30)
+        stage.mark("scorers pause")
+        stage.stutter(scorers, 0, 3, 1)
+        starving.result()
+        stage.mark("it is well again")
+        time.sleep(20)
+
+
 def lose_two(stage):
     supervisors = [stage.fleet.ask_last(stage.fleet.within(each)[0]) for each in ("dc1", "dc2")]
     stage.mark("two machines die")
@@ -138,6 +157,7 @@ FAULTS = {
     "cut-dispatcher": lambda s: cut(s, s.fleet.datacenter_of(s.on_duty("dispatcher")), 12),
     "cut-middle": lambda s: cut(s, "dc2", 12),
     "cut-beside-slow": cut_beside_slow,
+    "cut-beside-starved": cut_beside_starved,
     "lose-two": lose_two,
     "restart-dispatcher": lambda s: s.restart(s.on_duty("dispatcher")),
     "restart-in-cut": restart_in_cut,
@@ -189,11 +209,13 @@ def report(folder, marks):
 @click.option(
     "--spoofed", default=0, help="More aircraft, all spoofed just before the first fault."
 )
-def main(faults, out, seed, machines, spoofed):
+@click.option("--aircraft", default=WORLD.aircraft, help="With a receiver for every five.")
+def main(faults, out, seed, machines, spoofed, aircraft):
     """Prints the typical wait, the slowest 1% and the longest, in seconds, for each fault."""
     shutil.rmtree(out, ignore_errors=True)
     jamming = Jamming(Attack(Spoof.JUMP, 20), spoofed, 0.0, CALM_S - 1, 60) if spoofed else None
-    world = replace(WORLD, seed=seed, aircraft=WORLD.aircraft + spoofed, jamming=jamming)
+    sizes = {"receivers": aircraft // 5, "aircraft": aircraft + spoofed}
+    world = replace(WORLD, seed=seed, jamming=jamming, **sizes)
     inputs = rig.write_inputs(out, world)
     with ThreeShards.up(out / "cluster", *inputs, Geography(machines)) as fleet:
         stage = Stage(fleet)
