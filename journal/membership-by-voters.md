@@ -47,7 +47,7 @@ Supervisors [compare layouts in every call](bugs/old-copy-runs-own-cluster.md). 
 | Two such replicas took turns to restart, and each came back in as before. | waits for good | While the furthest cannot be elected, whoever joins only votes. |
 | A removed voter kept the others from joining only to vote. | waits for good | It is enough that all who count answer. |
 | The furthest replica's addition was never committed, and another disk was empty. | waits for good | [It sets itself aside.](bugs/interrupted-moves-lock-gate.md) |
-| A disk was lost just as a server was removed. | waits for good | [Open.](bugs/removal-awaits-lost-disk.md) |
+| A disk was lost just as a server was removed. | waits for good | [The furthest log counts empty votes.](bugs/removal-awaits-lost-disk.md) |
 
 ## What it costs
 

@@ -5,6 +5,7 @@ power fails, and a machine comes back on its folder from any earlier moment. Ele
 as Raft allows, and newer layouts spread only once every machine is back.
 """
 
+import os
 import random
 import sys
 from collections import Counter
@@ -37,10 +38,6 @@ IDS = {name: peer_id(name) for name in "abcdefXYZ"}
 
 class Stuck(AssertionError):
     pass
-
-
-class HalfGone(AssertionError):
-    """A removed server has yet to leave the group of all servers, and another's disk is empty."""
 
 
 class Plan(NamedTuple):
@@ -87,6 +84,7 @@ class World:
         }
         self.earlier = {name: [Folder(self.plan, {})] for name in first}
         self.withheld = dict.fromkeys(first, frozenset())  # of those that run
+        self.rescued = {}  # the votes that each needs in the group of all servers, empty or not
 
     def log(self, name, group):
         return self.folders[name].logs.get(group, ()) if name in self.folders else ()
@@ -119,7 +117,8 @@ class World:
                 continue
             ends = [end_of(self.log(each, group)) for each in log[-1][1].intersection(present)]
             votes, size = [end for end in ends if end <= end_of(log)], len(log[-1][1])
-            if len(votes) == size or sum(end.entries > 0 for end in votes) >= majority(size):
+            enough = self.rescued.get(name, size) if group == META else size
+            if len(votes) >= enough or sum(end.entries > 0 for end in votes) >= majority(size):
                 if log[: len(saved)] != saved:
                     raise Lost(f"{name} leads {group} without all that was acknowledged")
                 self.term += 1
@@ -273,9 +272,7 @@ class World:
                     self.change_members(group, leader, running, heard)
             if is_done:
                 return
-        blank = {name for name in self.members(META) if not self.log(name, META)}
-        is_hopeless = blank & self.plan.removed and 2 * len(blank) >= len(self.members(META))
-        raise (HalfGone if is_hopeless else Stuck)(f"withheld: {self.withheld}")
+        raise Stuck(f"withheld: {self.withheld}")
 
     def is_in(self, name):
         own = {META, *(lane for lane in LANES if name in self.members(lane))}
@@ -296,8 +293,11 @@ class World:
             self.folders[name] = Folder(plan, {g: it for g, it in logs.items() if g not in void})
             gates.clear()
             return
+        if withheld is not None and (quorum := membership.quorum_with_empty(name, reports)):
+            self.rescued[name] = quorum
         ruling = gate.rule(reports, LANES if has_leader else None)
-        if gates.setdefault(name, standstill.Standstill(name)).has_lasted(reports):
+        watch = gates.setdefault(name, standstill.Standstill(name))
+        if watch.has_lasted(reports) and withheld is not None:  # only a running server restarts
             del self.withheld[name]
             gates.clear()
         elif withheld is not None:
@@ -318,13 +318,13 @@ def run(seed):
 def outcome(seed):
     try:
         run(seed)
-    except (Lost, Stuck, HalfGone) as error:
+    except (Lost, Stuck) as error:
         return type(error).__name__
     return "well"
 
 
 if __name__ == "__main__":
     seeds = range(*map(int, sys.argv[1:]))
-    with ProcessPoolExecutor(5) as pool:
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         found = dict(zip(seeds, pool.map(outcome, seeds, chunksize=50), strict=True))
     print(Counter(found.values()), [each for each in found.items() if each[1] != "well"][:30])

@@ -9,19 +9,12 @@ from skywatch.storage.log.server import membership, standstill
 from skywatch.storage.log.server.admission import Admission, Report
 from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import Position, peer_id
-from tests.storage.log.growing import HalfGone, outcome, run
+from tests.storage.log.growing import outcome
 from tests.storage.log.test_simulation import plant
 
 
 def test_nothing_is_lost_and_every_server_gets_in():
-    found = Counter(map(outcome, range(1000)))
-    assert found.keys() <= {"well", "HalfGone"} and found["well"] > 950
-
-
-@pytest.mark.xfail(reason="removal-awaits-lost-disk", raises=HalfGone, strict=True)
-def test_a_disk_may_be_lost_just_as_a_server_is_removed():
-    for seed in range(1000):
-        run(seed)
+    assert Counter(map(outcome, range(1000))) == {"well": 1000}
 
 
 BUGS = {
@@ -29,6 +22,7 @@ BUGS = {
     "machines that never ran": ("Stuck", membership, "if is_complete else", "if False else"),
     "removed machines": ("Stuck", membership, "access.former_names", "()"),
     "an addition that failed": ("Stuck", membership, "and is_void(group, entry)", "and False"),
+    "a removed voter beside an empty one": ("Stuck", membership, "if has_removed and", "if 0 and"),
     "a server in the way": ("Stuck", standstill, "looks > LOOKS", "False"),
 }
 

@@ -11,6 +11,7 @@ from skywatch.storage.log.jetstream.connection import cancellable
 WITHHELD: Final = "withheld"  # the server's metadata: the Raft groups that it is kept out of
 DAMAGED: Final = "damaged"  # those whose lanes lack records here
 BARRED: Final = "barred"  # those of them in which it does not stand for election
+RESCUE: Final = "$JS.API.META.RESCUE"  # a server with no leader then counts empty votes
 NUDGE: Final = b"PUB $SYS.REQ.SERVER.PING.IDZ 0\r\n\r\n"
 """It crosses the route to every server, which drops it since it wants no answer."""
 

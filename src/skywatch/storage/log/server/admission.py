@@ -191,7 +191,7 @@ class Admission:
                 ballots.append((votes & voters[candidate], len(voters[candidate])))
             return any(newest in votes and len(votes) >= majority(of) for votes, of in ballots)
 
-        replicas, is_mostly_held = held.keys() | members, len(held) >= majority(size)
+        replicas = held.keys() | members
         behind = {m: reports[m] for m in replicas if ends[m] < target}
         joined = {m: theirs for m, theirs in behind.items() if not theirs or theirs.is_in(group)}
         # Where a replica is missing, any server that has none may be the one that lost it.
@@ -202,14 +202,8 @@ class Admission:
         for machine in sorted(queue, key=turns.__getitem__, reverse=True):
             report = reports[machine]
             if report and ends[machine] < target and not report.is_in(group):
-                ahead = {
-                    other
-                    for other, theirs in joined.items()
-                    # JetStream counts no empty server's vote, unless all members are in.
-                    if report.positions or not theirs or theirs.positions or is_mostly_held
-                }
-                if could_elect(machine, {machine, *ahead}):
-                    waiting[machine] = ahead
+                if could_elect(machine, {machine, *joined}):
+                    waiting[machine] = {*joined}
                 elif machine in replicas:
                     joined[machine] = report
 

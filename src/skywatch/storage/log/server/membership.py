@@ -62,6 +62,21 @@ def never_added(
     return {group for group in likely if (entry := addition_in(group)) and is_void(group, entry)}
 
 
+def quorum_with_empty(machine: str, reports: Reports) -> int | None:
+    """The majority of the group of all servers, if this server must count empty votes towards it.
+
+    JetStream counts those only when all vote, since the winner then has the furthest log. A server
+    that has been removed never votes, so the furthest of all the others may do without it.
+    """
+    answers, own = [*filter(None, reports.values())], reports[machine]
+    ends = [its.positions.get(META, Position()) for its in answers]
+    if not own or len(answers) < len(reports) or own.positions.get(META) != max(ends):
+        return None
+    voters = own.voters.get(META, frozenset())
+    has_removed = voters - {its.id for its in answers}  # any other would be counted as silent
+    return majority(len(voters)) if has_removed and Position() in ends else None
+
+
 def admission_of(machine: str, access: Access) -> Admission:
     place = access.server(machine).place
     beside = [server for server in access.servers if server.place == place]

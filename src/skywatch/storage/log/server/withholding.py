@@ -5,16 +5,20 @@ Its routes carry none of those groups' subjects, so their replicas neither vote 
 
 import asyncio
 from collections.abc import AsyncIterator, Set
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Final
 
+import msgspec
 import psutil
 import structlog
 
-from skywatch.storage.log.access import Access
+from skywatch.storage.log.access import SYSTEM, Access
+from skywatch.storage.log.jetstream.connection import BROKEN, cancellable, connection
 from skywatch.storage.log.jetstream.system import (
     BARRED,
     DAMAGED,
+    RESCUE,
     WITHHELD,
     groups_in,
     withheld_groups,
@@ -23,7 +27,7 @@ from skywatch.storage.log.server.admission import CANDIDACY
 from skywatch.storage.log.server.disk import Disk
 from skywatch.storage.log.server.gate import is_trusted
 from skywatch.storage.log.server.guest_book import Signature
-from skywatch.storage.log.server.membership import admission_of, counted
+from skywatch.storage.log.server.membership import admission_of, counted, quorum_with_empty
 from skywatch.storage.log.server.reloading import reconfigure
 from skywatch.storage.log.server.reports import all_lanes, metadata_of, survey
 from skywatch.storage.log.server.standstill import Standstill
@@ -102,6 +106,8 @@ async def rejoin(
                 witness.keep(None)
                 witness.restart(server)
                 return
+            if quorum := quorum_with_empty(machine, reports):
+                await _count_empty_votes(access, machine, quorum)
             if withheld := mine.withheld:
                 ruling = admission.rule(reports, await all_lanes(access, reports))
                 kept = frozenset() if is_trusted(data_dir, server.pid) else ruling.keeps(withheld)
@@ -121,6 +127,12 @@ async def free_all_but(
     """Takes one step, if the server answers. Repeat it until the server reports these groups."""
     if running := await metadata_of(access, machine):
         reconfigure(server, lambda config: step_towards(config, running, kept))
+
+
+async def _count_empty_votes(access: Access, machine: str, quorum: int) -> None:
+    with suppress(*BROKEN), cancellable():
+        async with connection(access, access.server(machine), SYSTEM) as client:
+            await client.request(RESCUE, msgspec.json.encode({"quorum_needed": quorum}))
 
 
 def _is_unread(written: dict[str, str], running: dict[str, str]) -> bool:
