@@ -15,4 +15,4 @@
 
 `machines safe` and the manual now say so.
 
-**Test.** `test_a_reboot_must_wait_for_a_peer_that_has_died_since_the_stop` in tests/storage/log/test_orderly_stops.py stages both worlds.
+**Test.** `test_a_reboot_must_wait_for_a_peer_that_has_died_since_the_stop` in tests/storage/log/test_orderly_stops.py stages both worlds, and compares all that A and B hold in them. tests/cluster/test_any_two.py reads the warning.

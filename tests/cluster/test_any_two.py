@@ -280,7 +280,8 @@ async def test_verdicts_go_on_when_a_shards_writer_and_standby_fail_together(tmp
             (heir,) = cluster.active("scorer")
             assert cluster.run("machines", "safe", heir["machine"], check=False).returncode == 1
             cluster.start(*names)
-            cluster.run("machines", "safe", heir["machine"], "--wait")
+            answer = cluster.run("machines", "safe", heir["machine"], "--wait")
+            assert "If it reboots and" in answer.stderr
             cluster.wait_ready()
             run.enough.set()
 

@@ -1,11 +1,16 @@
 """Orderly stops in any order, against the production gate on simulated machines."""
 
 import asyncio
+from copy import deepcopy
+from itertools import count
+from types import SimpleNamespace
 
 import pytest
 
 from skywatch.base.spreading import majority
 from skywatch.storage.log.server import gate, guest_book
+from tests.storage.log import machines
+from tests.storage.log.fake import now
 from tests.storage.log.machines import Lost
 from tests.storage.log.pairs import simulate, writes_within
 from tests.storage.log.test_pairs import is_in, rolled_back_to
@@ -37,10 +42,11 @@ def test_it_would_not_if_a_holder_that_has_ended_were_waited_for(monkeypatch):
             simulate(all_stop_and_any_majority_starts, seed, (3, 3))
 
 
-def two_worlds(prelude, has_run_since):
+def two_worlds(prelude, has_run_since, evidence=None):
     """B stops in order, and comes back from a reboot to meet only A. Returns whether it joins.
 
     In one world it has meanwhile run with C, out of A's hearing, and been rolled back.
+    All that A and B then hold, on disk and in memory, is added to `evidence`.
     """
 
     async def scenario(cluster):
@@ -59,6 +65,8 @@ def two_worlds(prelude, has_run_since):
         rolled_back_to(snapshot)(b)
         a.is_cut = False
         assert a.book == book, "A can tell the worlds apart"
+        if evidence is not None:
+            evidence.append(deepcopy((a.volume, a.book, a.report(), b.volume, b.memory)))
         b.start()
         has_joined = await is_in(b)
         await asyncio.sleep(10)
@@ -77,8 +85,13 @@ async def dies(machine):
 
 
 def test_a_reboot_must_wait_for_a_peer_that_has_died_since_the_stop(monkeypatch):
+    evidence = []
+    monkeypatch.setattr(gate, "time", SimpleNamespace(time_ns=lambda: int(now() * 1e9)))
+    monkeypatch.setattr(gate, "secrets", SimpleNamespace(token_hex=lambda _: str(now())))
     for has_run_since in (False, True):
-        assert not simulate(two_worlds(runs, has_run_since), 0, (3, 3))
+        monkeypatch.setattr(machines, "_UNIQUE", count(1))
+        assert not simulate(two_worlds(runs, has_run_since, evidence), 0, (3, 3))
+    assert evidence[0] == evidence[1]
     one_is_enough = "return not left or left in latest.values() or {"
     plant(monkeypatch, guest_book, "return not left or {", one_is_enough)
     assert simulate(two_worlds(runs, has_run_since=False), 0, (3, 3))
