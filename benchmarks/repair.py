@@ -1,9 +1,10 @@
 """Six servers in three distant data centres, with a share of `world`'s logs and nothing else.
 
-    unshare --net --mount python -m benchmarks.repair FOLDER [SHARE] [CUT_S] [MBIT_S]
+    unshare --net --mount python -m benchmarks.repair FOLDER [SHARE] [CUT_S] [MBIT_S] [SIZE]
 
 Needs root. It times commits of ticks with no checkpoints, with them, and while a data centre that
 was cut off copies its replicas. Only the routes are long: the writers are beside every server.
+With a SIZE below 1, entries and the window for copies shrink alike, so copies take as long.
 """
 
 import asyncio
@@ -23,7 +24,7 @@ import uvloop
 from benchmarks.refill import run, until_copied
 from skywatch.storage.log import Server, Store
 from skywatch.storage.log.server.leaping import leap_past_absentees
-from skywatch.testbed.storage.servers import Servers
+from skywatch.testbed.storage import servers as rig
 from skywatch.testbed.storage.traffic import supervise
 from skywatch.testbed.storage.waiting import background
 from tests.faults.datacenters import LOSS, ROUND_TRIPS_S
@@ -31,7 +32,7 @@ from tests.faults.delay_line import delay_line
 
 PLACES = dict(zip("abcdef", itertools.cycle(("dc1", "dc2", "dc3")), strict=False))
 HOSTS = {machine: f"10.0.{number}.2" for number, machine in enumerate(PLACES)}
-TICK_S, PHASE_S, KEPT_S, MTU = 0.4, 15, 130, 60_000
+TICK_S, PHASE_S, RETURN_S, KEPT_S, MTU = 0.4, 15, 10, 130, 60_000
 RECEPTION_LOGS, RECEPTIONS_BYTES = 18, 600_000
 SHARDS, TICK_BYTES, CHECKPOINT_BYTES, CHECKPOINT_S = 12, 330_000, 50_000_000, 60
 LOST, CUT_LOAD = "dc2", 3  # the others are furthest apart, and record for it, twins and all
@@ -39,7 +40,7 @@ COUNTS = Counter()
 NOISE = os.urandom(CHECKPOINT_BYTES)
 
 
-class Spread(Servers):
+class Spread(rig.Servers):
     def __init__(self, folder, stack, mbit_s):
         super().__init__(folder, "".join(PLACES))
         servers = tuple(Server(m, HOSTS[m], 4222, 6222, datacenter=PLACES[m]) for m in PLACES)
@@ -81,7 +82,7 @@ class Spread(Servers):
         return sum(sum(psutil.Process(p.pid).cpu_times()[:2]) for p in self.processes.values())
 
     def memory(self):
-        return sum(psutil.Process(p.pid).memory_info().rss for p in self.processes.values())
+        return max(psutil.Process(p.pid).memory_info().rss for p in self.processes.values())
 
 
 async def write(log, size, waits_s):
@@ -126,16 +127,16 @@ async def trim(logs):
                 await log.trim(before)
 
 
-async def checkpoint(ledgers):
+async def checkpoint(ledgers, size):
     """As often as the whole has them, whatever the share."""
     async with asyncio.TaskGroup() as tasks:
         for ledger in itertools.cycle(ledgers):
-            tasks.create_task(save(ledger))
+            tasks.create_task(save(ledger, size))
             await asyncio.sleep(CHECKPOINT_S / SHARDS)
 
 
-async def save(ledger):
-    await ledger.trim(await ledger.append(NOISE))
+async def save(ledger, size):
+    await ledger.trim(await ledger.append(NOISE[: int(CHECKPOINT_BYTES * size)]))
 
 
 async def report(name, work, servers, waits_s):
@@ -146,10 +147,11 @@ async def report(name, work, servers, waits_s):
             after, span_s = psutil.net_io_counters(pernic=True), time.monotonic() - began
             links = map("-".join, ROUND_TRIPS_S)
             rates.extend((after[it].bytes_sent - before[it].bytes_sent) / span_s for it in links)
+            memory.append(servers.memory())
 
     for each in (*waits_s.values(), COUNTS):
         each.clear()
-    rates, began, cpu_s = [0], time.monotonic(), servers.cpu_s()
+    rates, memory, began, cpu_s = [0], [0], time.monotonic(), servers.cpu_s()
     async with background(watch_links()):
         await work
     span_s = time.monotonic() - began
@@ -159,14 +161,14 @@ async def report(name, work, servers, waits_s):
         *(f"{kind} {median:.2f} s, p99 {p99:.2f};" for kind, (median, p99) in spreads.items()),
         f"each byte sent {COUNTS['sent'] / COUNTS['written']:.2f} times;",
         f"busiest link {max(rates) * 8e-9:.2f} Gbit/s, both ways;",
-        f"{(servers.cpu_s() - cpu_s) / span_s:.2f} cores, {servers.memory() / 2**30:.2f} GiB;",
+        f"{(servers.cpu_s() - cpu_s) / span_s:.2f} cores, {max(memory) / 2**30:.2f} GiB a server;",
         f"followers ask {COUNTS['requests'] / COUNTS['entries']:.1f} times an entry,",
         f"and get {COUNTS['far'] / (COUNTS['far'] + COUNTS['near']):.0%} from afar",
         flush=True,
     )
 
 
-async def measure(servers, share, cut_s):
+async def measure(servers, share, cut_s, size):
     async with AsyncExitStack() as stack:
         own = {m: await stack.enter_async_context(Store.connect(servers.access, m)) for m in PLACES}
         stores = itertools.cycle(own[machine] for machine in "acdf")
@@ -181,34 +183,36 @@ async def measure(servers, share, cut_s):
         heard = await opened("receptions", RECEPTION_LOGS, Store.log)
         shards = await opened("shard-0", SHARDS, Store.log)
         ledgers = await opened("checkpoints-0", SHARDS, Store.ledger)
-        waits_s, load = {"receptions": [], "ticks": []}, 1
+        waits_s, load = {"receptions": [], "ticks": []}, size
         works = [
             write(log, lambda: RECEPTIONS_BYTES * load, waits_s["receptions"]) for log in heard
         ]
-        works += [write(log, lambda: TICK_BYTES, waits_s["ticks"]) for log in shards]
+        works += [write(log, lambda: TICK_BYTES * size, waits_s["ticks"]) for log in shards]
         readers = [await stack.enter_async_context(Store.connect(servers.access, m)) for m in "ac"]
         works += [follow(store, log.name) for store in readers for log in shards]
         await stack.enter_async_context(background(*works, trim(heard)))
         await asyncio.sleep(15)
         await report("no checkpoints", asyncio.sleep(PHASE_S), servers, waits_s)
-        async with background(checkpoint(ledgers)):
+        async with background(checkpoint(ledgers, size)):
             await report("checkpoints", asyncio.sleep(PHASE_S), servers, waits_s)
         if cut_s:
             servers.cut(LOST, "add")
             await asyncio.sleep(10)
-            load = CUT_LOAD
+            load = CUT_LOAD * size
             await report("cut off", asyncio.sleep(cut_s), servers, waits_s)
             servers.cut(LOST, "del")
-            load = 1
+            load = size
+            await report("return", asyncio.sleep(RETURN_S), servers, waits_s)
             await report("repair", until_copied(next(stores)), servers, waits_s)
 
 
-def main(folder, share="0.33", cut_s="60", mbit_s="10000"):
+def main(folder, share="0.33", cut_s="60", mbit_s="10000", size="1"):
     Path(folder).mkdir(parents=True)
     os.environ.setdefault("GOGC", "40")
-    os.environ.setdefault("GOMAXPROCS", "2")
+    window = f"storage._COPY_WINDOW_BYTES = int(storage._COPY_WINDOW_BYTES * {size})"
+    rig._SERVE = f"from skywatch.storage.log.server import storage\n{window}{rig._SERVE}"
     with ExitStack() as stack, Spread(Path(folder), stack, mbit_s) as servers:
-        uvloop.run(measure(servers, float(share), float(cut_s)))
+        uvloop.run(measure(servers, float(share), float(cut_s), float(size)))
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import pytest
 from skywatch.storage.log.access import Access, Server
 from skywatch.storage.log.jetstream import placement
 from skywatch.storage.log.jetstream.distances import remeasured, slow_links
+from skywatch.storage.log.jetstream.keepers import COPYING
 from skywatch.storage.log.jetstream.lanes import NatsLane
 from skywatch.storage.log.jetstream.link import Link
 from skywatch.storage.log.jetstream.links import Links
@@ -220,6 +221,42 @@ def test_a_lane_in_use_with_four_of_five_replicas_gets_a_rest_in_which_to_leap(m
 
     monkeypatch.setattr(placement, "group_of", group_of)
     assert 5 <= fake.simulate(scenario, 0).count("y") <= 10
+
+
+def test_one_lane_takes_a_long_cut_and_the_other_takes_over_while_that_is_copied(monkeypatch):
+    behind, problems = ["c1", "c2"], []
+
+    async def group_of(_links, _lane):
+        return Group("a1", sorted({"a2", "b1", "c1", "c2"} - {*behind}), [*behind])
+
+    async def scenario(_world):
+        servers = (Server(n, "", 0, 0, datacenter=n[0]) for n in ("a1", "a2", "b1", "c1", "c2"))
+        await measure(links := Links(Access(tuple(servers), ""), "a1"), a=0.001, b=0.08, c=0.02)
+        for name in behind * 60:
+            links.all[name].age()
+        links.changed_at = asyncio.get_running_loop().time()
+        writer = Writer("log", [NatsLane(links, name) for name in "yx"], [START, START])
+        placer = Placer(links, Keeper(problems))
+
+        async def used(seconds):
+            names = ""
+            for _ in range(seconds):
+                await placer.improve([writer], "a1")
+                await asyncio.sleep(1)
+                names += writer.lanes[0].name
+            return names
+
+        first = await used(70)
+        assert "x" * 5 in first[:20] and "y" * 5 in first[:20]  # so that each can leap
+        assert await used(100) == "x" * 100
+        await measure(links, a=0.001, b=0.08, c=0.02)
+        assert await used(5) == "y" * 5
+        behind.clear()
+        problems.append(COPYING)
+        assert await used(20) == "y" * 20
+
+    monkeypatch.setattr(placement, "group_of", group_of)
+    fake.simulate(scenario, 0)
 
 
 def test_a_new_writer_starts_on_the_lane_with_the_nearer_leader():

@@ -7,6 +7,8 @@ There a takeover's wait for an election is worse than an idle lane on a slow mac
 
 While only a bare majority of replicas is left, one more death would stop both lanes wherever they
 were led. So both are then led from beside the writer, and each entry crosses a long link once.
+The writer then keeps to its first lane, and changes to the second while the returned servers copy.
+So that one is soon whole, and they hold no new records in memory until the first one is.
 Safety never depends on this.
 """
 
@@ -14,6 +16,7 @@ import asyncio
 import math
 from collections.abc import Collection, Mapping, Sequence
 from itertools import product
+from operator import attrgetter
 from typing import Final
 
 from skywatch.base.spreading import majority
@@ -30,6 +33,7 @@ _ASKS: Final = 20
 _REST_S: Final = 8.0  # between moves of a lane; a change of leader stalls a replica's copy for 5 s
 _TURN_S: Final = 60.0  # between rests of the lane in use, which must leap while a server is gone
 _BRIEF_REST_S: Final = 1.5  # while the third replica is away, and so copies nothing
+_name_of = attrgetter("name")
 
 
 async def group_of(links: Links, lane: str) -> Group | None:
@@ -125,6 +129,7 @@ class Placer:
                 is_placed = could_elect and await self._bring_near(writer, lanes, groups)
             elif await self._awaits_a_copy(groups):
                 is_placed = False
+                writer.prefer(max(lanes, key=_name_of))
             else:
                 is_placed = await self._keep_apart(writer, lanes, groups, machine)
             placed |= {writer} if is_placed else set()
@@ -153,13 +158,14 @@ class Placer:
         return True
 
     async def _bring_near(self, writer: Writer, lanes: list[Lane], groups: list[Group]) -> bool:
-        """The writer then uses each lane for a while, since only an idle one leaps."""
+        """At first the writer then uses the lanes in turn, since only an idle one leaps."""
         nearest = [min([group.leader, *group.current], key=self._drawbacks) for group in groups]
         if move := _towards(nearest, groups):
             if self._is_rested(lanes[move[0]], _BRIEF_REST_S):
                 await self._move(writer, lanes[move[0]], groups[move[0]].leader, move[1])
         elif all(map(self._is_rested, lanes)):
-            self._change_to(writer, lanes[-1])
+            has_leapt = asyncio.get_running_loop().time() > self._links.changed_at + _TURN_S
+            self._change_to(writer, min(lanes, key=_name_of) if has_leapt else lanes[-1])
         return not move
 
     def _drawbacks(self, name: str) -> tuple[bool, float, int]:
