@@ -5,6 +5,9 @@ from skywatch.core.engine.callsigns import callsign_of
 from skywatch.core.engine.engine import Engine
 from skywatch.live.delivery.fleets import Fleets
 from tests.core.engine.stage import Stage
+from tests.core.engine.test_degraded import flying, outcomes
+from tests.core.engine.test_no_fix import NAME, by
+from tests.core.intake.test_fixes import NO_FIX, feed
 
 
 @pytest.mark.parametrize("sent", ["FIN77", " FIN77", "   FIN77"])
@@ -34,3 +37,9 @@ def test_a_backlog_names_an_aircraft_that_has_no_name_and_renames_none():
         verdicts = engine.tick(batch, stage.model, now, now)[0].verdicts
         names.update(map(callsign_of, verdicts["callsign"]))
     assert names == {None, "FIN1"}
+
+
+def test_an_aircraft_that_was_first_heard_with_no_fix_keeps_its_callsign_once_it_has_one():
+    jammed = feed(*by(range(3), (NO_FIX, 0, 20), (NAME, 4, 5)))
+    told = [row for each in outcomes(jammed, flying(11, 20, 25)) for row in each.verdicts]
+    assert {callsign_of(each["callsign"]) for each in told} == {"KLM1023"}

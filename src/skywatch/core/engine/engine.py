@@ -90,6 +90,7 @@ class Engine:
         copies = receptions.compress(picked)  # before they are redated
         self._group(receptions, slots, delivered, tick)
         self._name(batch.squitters, now)
+        self._tracker.name(self._roster, slots, now)
         due = (self._roster.sky.due <= now).nonzero()[0]
         self._make_room(len(due))
         if len(due):

@@ -15,6 +15,7 @@ from skywatch.core.engine.judging.timing.ranges import HIGHEST_M
 from skywatch.core.engine.outcome import FIXED, NO_FIX, Fixed, NoFix, Outcome, Verdict, VerdictRow
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.context import Feed
+from skywatch.core.engine.sequencing.records import Aircraft
 from skywatch.core.engine.tracking import degraded, lateness, no_fix
 from skywatch.core.engine.tracking.gathering import pressure_altitude_m
 from skywatch.core.engine.tracking.pursuits import Pursuits
@@ -85,6 +86,10 @@ class Tracker:
         if len(alerts):
             alerted[alerts] = suspects[len(rows) :]
         return unplaced, poor, census, points
+
+    def name(self, roster: Roster, slots: Array, now: float) -> None:
+        """Of those slots, an aircraft that has only been heard with no fix keeps its callsign."""
+        _name(self.followed.rows, roster.sky.aircraft, roster.sky.addresses, slots, float(now))
 
     def defer_to(self, told: Outcome) -> None:
         """Repeat none of another engine's points, and date and place each loss as it did."""
@@ -170,6 +175,14 @@ def _take_copies(
             _note_timed(aircraft, copy, time, out.timed[timed])
             timed += 1
     return len(copies), (listed, poor, counted, timed), room
+
+
+@kernel
+def _name(table: Array, fleet: Rows[Aircraft], addresses: Array, slots: Array, now: float) -> None:
+    for row, slot in enumerate(slots):
+        if not (row and slot == slots[row - 1]) and not fleet[slot].callsign:
+            known: Followed = table[find(table, key_of(addresses[slot]))]
+            fleet[slot].callsign = known.callsign * (known.heard > now - no_fix.STANDS_S)
 
 
 @kernel
