@@ -31,7 +31,7 @@ from skywatch.history.replay.past_model import model_at
 from skywatch.offline import comparing
 from skywatch.offline.files.writer import table_writer
 from skywatch.offline.parallel import pipeline_for
-from skywatch.offline.past_input import logged_ticks
+from skywatch.offline.past_input import THINNED, logged_ticks
 from skywatch.offline.pipeline import Input
 from skywatch.offline.results import write_results
 
@@ -96,7 +96,7 @@ async def _read_stored(
     (wide,), slots = _spans(period, set()), set[int]()
     async with stored(config, Wanted(wide, [], None, []), None) as (history, extent, _, registry):
         if period.since < await history.archive.whole_from():
-            raise InputError("the retention has deleted most frames of that time")
+            raise InputError(THINNED)
         schema = verdict_table().select(comparing.COLUMNS).schema
         with table_writer(out, schema) as write:
             async for table in export.verdicts_on(history, extent, Selection(wide)):

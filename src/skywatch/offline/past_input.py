@@ -9,6 +9,7 @@ from contextlib import aclosing
 
 import numpy as np
 
+from skywatch.base.errors import InputError
 from skywatch.cluster.logs import shard_log
 from skywatch.core.engine.restamping import restamped
 from skywatch.core.intake.records import joined
@@ -19,6 +20,8 @@ from skywatch.history.archive.past import History
 from skywatch.history.archive.selection import Period
 from skywatch.history.replay.tape import Tape
 from skywatch.offline.pipeline import Logged
+
+THINNED = "the retention has deleted most frames of that time, or a segment of it was given up"
 
 
 async def logged_ticks(
@@ -49,7 +52,10 @@ async def _progress(
     generation = 0
     while (name := shard_log(generation, 0)) in extent.shards:
         log = await history.log(name)
-        async for each in log.summaries(*await issued_in(log, 1, extent.shards[name], span)):
+        first, last = await issued_in(log, 1, extent.shards[name], span)
+        if first <= last and not await history.archive.replays(name, first, last):
+            raise InputError(THINNED)
+        async for each in log.summaries(first, last):
             if not each.progress.successors:
                 yield each.progress, (generation, each.number) == (0, 1)
         generation += 1

@@ -6,14 +6,16 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from skywatch.base.errors import SkywatchError
+from skywatch.base.errors import InputError, SkywatchError
 from skywatch.cluster.registry import Change, Settings
 from skywatch.history.archive import export
 from skywatch.history.archive.folder import Folder
 from skywatch.history.archive.giving_up import give_up
+from skywatch.history.archive.selection import Period
 from skywatch.history.backups.making import copy_cluster
 from skywatch.history.backups.places import Backup
 from skywatch.history.backups.taking import take
+from skywatch.offline.past_input import logged_ticks
 from tests.history.archive.stores import DURABLE
 from tests.history.archive.test_backing_up import back_up
 from tests.history.archive.test_object_store import alarms, configure
@@ -54,6 +56,9 @@ def test_status_backups_and_the_retention_carry_on(run, tmp_path, harm):
         log = await rig.history().log("shard-0-0")
         tick = rig.segments()[1].ends["shard-0-0"] + 1
         assert await log.first_issued((await log.progress_at(tick)).issued) == tick
+        extent = await export.extent_of(rig.store, rig.layout)
+        with pytest.raises(InputError, match="given up"):  # or its incidents would seem gone
+            await anext(logged_ticks(rig.history(), extent, [Period(0, 1e10)], 1))
         await copy_cluster(rig.config, rig.store, backup, rig.registry)
         take(backup, tmp_path / "restored")
         rig.registry.apply(Change(settings=Settings(retention_days=1)))
