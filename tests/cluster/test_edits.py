@@ -226,3 +226,13 @@ def test_a_row_that_leaves_the_file_ends_its_owners_key():
     commit(registry, edits.from_files, [receiver("a", 51.0, "another"), receiver("b")], [NORTH])
     assert registry.row_of("another") is not None
     assert registry.row_owned_by("the first owner's") is None
+
+
+def test_an_address_whose_removal_was_interrupted_takes_all_again_once_it_is_added(registry):
+    nothing = dict.fromkeys(("incidents", "area_events", "coverage"), False)
+    for step, settings in enumerate([{"min_offset_km": 5}, nothing, nothing, {}]):
+        registry.apply(edits.add_webhook(registry, "north", HOOK, "secret", step, **settings))
+        (hook,) = registry.operators["north"].webhooks
+        assert hook.takes_any == (settings is not nothing)
+    assert hook.filters.incidents and hook.area_events and hook.coverage
+    assert (hook.filters.min_offset_km, hook.since, hook.area_events_since) == (5, 3, 3)

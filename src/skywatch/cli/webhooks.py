@@ -17,7 +17,7 @@ from skywatch.cluster.access import (
     withdraw,
 )
 from skywatch.cluster.config import Config
-from skywatch.cluster.registry import Change, WebhookFormat
+from skywatch.cluster.registry import Change, Webhook, WebhookFormat
 from skywatch.live.delivery.paging.books import Books, book_of
 
 _ENDING_S = 15.0
@@ -84,11 +84,15 @@ async def _last_step(config: Config) -> int:
 def list_(config: Config) -> None:
     """Show each operator's addresses."""
     rows = [
-        [operator.id, hook.url, hook.format, "stopped by a 410" if hook.gone else "in force"]
+        [operator.id, hook.url, hook.format, _state_of(hook)]
         for operator in current_registry(config).operators.values()
         for hook in operator.webhooks
     ]
     print_rows(("operator", "address", "format", "state"), rows)
+
+
+def _state_of(hook: Webhook) -> str:
+    return "stopped by a 410" if hook.gone else "in force" if hook.takes_any else "takes nothing"
 
 
 @command.command()

@@ -272,8 +272,9 @@ def add_webhook(
     _require_address(url)
     known = (hook for hook in operator_named(registry, name).webhooks if hook.url == url)
     hook = next(known, None)
-    if not hook:
-        hook = Webhook(url, secret, since=step)
+    if not hook or not hook.takes_any:  # as a `remove` that was interrupted leaves it
+        hook = hook or Webhook(url, secret)
+        hook = replace(hook, since=step, filters=replace(hook.filters, incidents=True))
         area_events, coverage = area_events is not False, coverage is not False
     if hook.secret != secret:
         if len(older := hook.formers(now)) >= MOST_FORMER_SECRETS:

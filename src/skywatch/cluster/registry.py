@@ -102,6 +102,10 @@ class Webhook(msgspec.Struct, frozen=True):
     format: WebhookFormat = "standard"
     filters: Filters = Filters()
 
+    @property
+    def takes_any(self) -> bool:
+        return self.filters.incidents or self.area_events or self.coverage
+
     def formers(self, now: float) -> tuple[FormerSecret, ...]:
         """Those that still sign, the newest first."""
         every = FormerSecret(self.former_secret, self.former_until), *self.older_secrets

@@ -88,3 +88,11 @@ def test_a_gap_that_is_restored_in_stages_ends_as_it_was_at_its_worst():
     (ended,) = watch.after(EVERYONE)
     assert last["below_ft"] and last["area_km2"] < worst["area_km2"] / 4
     assert ended == worst | {"seq": 5, "state": "ended", "ending": "restored"}
+
+
+def test_a_gap_lapses_once_its_operator_has_no_region():
+    watch = Watch()
+    assert watch.after(beyond(200, *WEST))
+    watch.operators = [each for each in OPERATORS if each.id != "west"]
+    (ended,) = watch.after(beyond(200, *WEST))
+    assert (ended["to"], ended["ending"], watch.gaps.of("west")) == ("west", "lapsed", {})

@@ -10,7 +10,7 @@ from prometheus_client import REGISTRY
 
 from skywatch.cluster import edits, lease
 from skywatch.cluster.logs import WEBHOOKS
-from skywatch.cluster.registry import Change, Webhook
+from skywatch.cluster.registry import Change, Filters, Webhook
 from skywatch.live.delivery import webhooks
 from skywatch.live.delivery.cursors import Cursors
 from skywatch.live.gateway.gateway import GATEWAY
@@ -297,3 +297,21 @@ async def test_a_handler_that_still_has_the_former_secret_misses_nothing(served)
     await add(rig, replace(hook("good"), **changed, former_until=time.time() + 3600))
     await rig.shards[0].say(changes=[change(1, "opened", WEST)])
     await until(lambda: endpoints.seqs("good") == [1])
+
+
+async def test_a_filtered_address_gets_nothing_new_after_closed_from_a_successor(
+    served, monkeypatch
+):
+    rig, endpoints, hook = served
+    monkeypatch.setattr(webhooks, "SAVE_CURSOR_S", 1000)
+    filtered = replace(hook("good"), filters=Filters(updates=False))
+    await add(rig, filtered)
+    await rig.shards[0].say(changes=[change(1, "opened", WEST)])
+    await cursors_saved(rig, filtered, 1)
+    endpoints.takes_s[4] = 2
+    rest = [change(1, "updated", WEST), change(1, "closed", WEST), change(2, "opened", WEST)]
+    await rig.shards[0].say(changes=rest)
+    await until(lambda: endpoints.seqs("good") == [1, 3, 4])
+    await rig.set_operator("west", webhooks=(replace(filtered, former_until=1.0),))  # a new sender
+    await until(lambda: endpoints.seqs("good").count(4) == 2)
+    assert 2 not in endpoints.seqs("good")

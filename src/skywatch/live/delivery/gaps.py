@@ -63,7 +63,11 @@ class Gaps(msgspec.Struct):
     ) -> list[tuple[str, Gap]]:
         """What each operator is to be told of this map. It changes nothing."""
         news, places = list[tuple[str, Gap]](), middles(coverage.cells)
-        for operator in (each for each in operators if not each.fleet()):
+        watched = {each.id: each for each in operators if not each.fleet()}
+        for name in sorted(self.open.keys() - watched):  # it is a fleet now, or was revoked
+            ended = (replace(gap, state="ended", ending="lapsed") for gap in self.of(name).values())
+            news += ((name, replace(gap, issued=coverage.time)) for gap in ended)
+        for operator in watched.values():
             rows = regions.rows(operator, coverage.cells)
             own = Coverage(coverage.time, coverage.cells[rows], coverage.grades[rows])
             told = [*self.of(operator.id).values()]

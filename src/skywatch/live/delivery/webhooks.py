@@ -189,7 +189,7 @@ class Webhooks:
                         await send(message_id, await asyncio.to_thread(word))
                     elif self._passes(sender, message.alert):
                         await send(message_id, word())
-                        await self._note(sender, message.alert)
+                        await self._note(sender, topic, message)
                     seq = message.seqs[operator]
                     if self._node.now() - saved_at > SAVE_CURSOR_S:
                         await self._cursors.advance(sender.cursor(topic), seq)
@@ -203,11 +203,15 @@ class Webhooks:
             return sender.hook.filters.updates or alert.state != "updated"
         return matters(alert, sender.hook.filters)
 
-    async def _note(self, sender: _Sender, alert: Alert) -> None:
-        """Only an address with filters needs to know which incidents it has been posted."""
-        book = book_of(*sender[:2])
+    async def _note(self, sender: _Sender, topic: Topic, message: Delivery) -> None:
+        """Only an address with filters needs to know which incidents it has been posted.
+
+        The cursor moves first, or a successor would pass earlier alerts by this later book.
+        """
+        book, alert = book_of(*sender[:2]), message.alert
         is_kept = sender.hook.filters != Filters() and not is_over(alert)
         if is_kept != (alert.incident in self._books.of(book)):
+            await self._cursors.advance(sender.cursor(topic), message.seqs[sender.operator])
             line = Line(of_incident(alert, None)) if is_kept else None
             await self._books.write(book, {alert.incident: line})
 
@@ -223,8 +227,8 @@ class Webhooks:
 
         operator, hook, _ = sender
         known = book_of(operator, hook), self._books, self._topics, seqs
-        means = self._node.now, bodies.page, post, save_cursor, self._are_events_late
-        pager = Pager(operator, hook, *known, *means)
+        pager = Pager(operator, hook, *known, self._node.now, bodies.page, post, save_cursor)
+        pager.are_events_late = self._are_events_late
         while True:
             if not (self._may_post() and await pager.turn()):
                 await asyncio.sleep(_POLL_S)
