@@ -33,7 +33,7 @@ On six machines, with healing after 10 s, `partial` now held through a cut and i
 
 **Giving up the inquest.** Each fix above inferred a death, and each left holes: a firewall that resets made a living machine seem dead, and no status covered what a dead one's disk held, or a machine that had filled up and sent its feeders on.
 Nothing can show that a silent machine holds nothing. So `partial` now holds while any lost machine took feeders, until it returns or is removed. That replaced 234 lines, a file on each gateway and a subject on the bus with 35 lines that read the layout.
-A gateway that starts while replicas are being spread is `partial` for 5 s, since a return begins such a spreading and it may just have missed one.
+A gateway that starts while replicas are being spread is `partial` for 5 s, since a return begins such a spreading and it may just have missed one. Those timers [left a hole, and have gone](taken-back-says-on-time.md).
 
 **The cost** is that healing no longer ends `partial`: an administrator must remove a machine that will not come back. Its alarm says so.
 

@@ -8,13 +8,11 @@ from msgspec.structs import replace
 
 from skywatch.cluster.config import Lost, Machine, NodeSpec, Role
 from skywatch.cluster.registry import Change
-from skywatch.live.gateway import absentees
 from tests.live.gateway.rig import Stream
 
 
 @pytest.fixture
-def door(monkeypatch):
-    monkeypatch.setattr(absentees, "RETURN_S", 1.5)
+def door():
     with socket.socket() as bound:
         bound.bind(("127.0.0.1", 0))
         yield bound
@@ -43,20 +41,10 @@ async def test_a_lost_machine_keeps_it_partial_until_it_is_back(rig, door, port)
     await stays_partial(stream, 2)
     await stays_partial(await Stream.open(await rig.gateway("b"), "verdicts"), 1)
 
-    returned = time.time()
     await rig.edit(Change(layout=replace(rig.layout, version=3)))
 
-    assert (await stream.next("status", partial=False)).data["time"] > returned + 1
+    assert await stream.next("status", partial=False)  # from here on the shards tell
 
 
 async def test_one_that_took_no_feeders_or_has_been_relieved_of_them_does_not(rig):
     assert await (await lose(rig, {})).next("status", partial=False, delayed=False)
-
-
-@pytest.mark.usefixtures("door")
-async def test_a_gateway_that_starts_just_after_a_return_starts_partial(rig):
-    await rig.edit(Change(layout=replace(rig.layout, version=3, balancing=True)))
-    started = time.time()
-    stream = await Stream.open(await rig.gateway(), "verdicts")
-
-    assert (await stream.next("status", partial=False)).data["time"] > started + 1.4

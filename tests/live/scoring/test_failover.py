@@ -28,6 +28,7 @@ from skywatch.history.archive.past import History
 from skywatch.history.models.parts import Models
 from skywatch.history.replay.choosing import sample
 from skywatch.history.replay.running import replay
+from skywatch.live.delivery.excerpts import Watermark
 from skywatch.live.scoring import checkpoints, recovery
 from skywatch.live.scoring import inputs as inputs_module
 from skywatch.live.scoring import standby as standby_module
@@ -39,7 +40,8 @@ from skywatch.live.scoring.scorer import IDLE_TICK_S
 from skywatch.live.scoring.standby import Standby
 from skywatch.live.scoring.state import DOUBT_S, ShardState
 from skywatch.testbed.simulator.simulation import START
-from tests.live.scoring.world import SKY, Cluster, receivers, sky
+from tests.live.scoring import world as world_module
+from tests.live.scoring.world import SKY, Cluster, entries, receivers, sky
 from tests.storage.log.fake import FakeLane, now, simulate
 from tests.storage.log.virtual import MOMENT_S
 
@@ -234,30 +236,37 @@ def test_every_tick_is_partial_until_a_backlog_is_judged_even_across_a_takeover(
     assert all(tick.partial for tick in held) and not ticks[-1].partial
 
 
-def test_a_log_that_a_stand_in_writes_is_held_until_its_owner_is_back(monkeypatch):
-    """Or the engine would forget the messages whose copies that machine still holds."""
-    monkeypatch.setattr(state_module, "RETURN_S", 8.0)
+def test_a_log_that_a_stand_in_writes_is_held_and_partial_until_its_owner_does(monkeypatch):
+    """Or the engine would forget the messages whose copies that machine still holds.
+
+    The stand-in has no feeders. It goes on for 9 s after the layout has taken the log from it.
+    """
+    monkeypatch.setattr(world_module, "entries", lambda n: [] if n == 1 else entries(n))
 
     async def scenario(world):
         cluster = Cluster(world, 1)
-        layout, owner = cluster.layout, cluster.layout.group(Role.INGEST, 1)[0]
+        layout, heir = cluster.layout, cluster.layout.group(Role.INGEST, 1)[0]
+        owner = replace(heir, machine=next(m for m in layout.places if m != heir.machine))
         lost = {owner.machine: Lost(layout.machine(owner.machine), [owner])}
         await asyncio.sleep(10)
         cluster.slow_until_s[1] = 18
         await asyncio.sleep(6)
         cluster.registry.apply(Change(layout=replace(layout, lost=lost, version=2)))
-        await asyncio.sleep(14)
-        cluster.registry.apply(Change(layout=replace(layout, version=3)))
+        await asyncio.sleep(8)
+        nodes = [owner if each == heir else each for each in layout.nodes]
+        cluster.registry.apply(Change(layout=replace(layout, nodes=nodes, version=3)))
         await asyncio.sleep(1)
         cluster.nodes[cluster.active("scorer-0")].kill()
-        await asyncio.sleep(12)
+        await asyncio.sleep(8)
+        cluster.registry.apply(Change(layout=replace(layout, version=4)))  # its writer is the owner
+        await asyncio.sleep(6)
         return [tick.progress for tick in cluster.ticks()]
 
     ticks = simulate(scenario, 2)
-    held = [tick for tick in ticks if START + 12 < tick.now < START + 37]
-    assert held[-1].now > START + 36 and not held[-1].partial
+    held = [tick for tick in ticks if START + 12.5 < tick.now < START + 33]
+    assert held[-1].now > START + 32 and all(Watermark.of(tick).partial for tick in held)
     assert all(tick.held_from < START + 10.5 for tick in held)
-    assert ticks[-1].held_from > ticks[-1].now - 1
+    assert ticks[-1].held_from > ticks[-1].now - 1 and not Watermark.of(ticks[-1]).partial
 
 
 @pytest.mark.parametrize("slow_s", [0.5, 5])

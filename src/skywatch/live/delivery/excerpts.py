@@ -47,7 +47,8 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, progress: Progress) -> Self:
         lacking = [lack.places for lack in progress.lacking]
-        head = progress.now, progress.issued, progress.partial, progress.successors
+        partial = progress.partial or progress.now < progress.lent_until
+        head = progress.now, progress.issued, partial, progress.successors
         return cls(*head, bool(lacking), lacking, progress.unlooked)
 
 

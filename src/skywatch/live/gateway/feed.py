@@ -25,7 +25,6 @@ from skywatch.history.archive.ration import Ration
 from skywatch.live.delivery.excerpts import UNKNOWN, Excerpt, Part, Query, Watermark
 from skywatch.live.delivery.shards import ShardReader
 from skywatch.live.delivery.stages import DELIVERY
-from skywatch.live.gateway.absentees import Absentees
 from skywatch.live.gateway.backlog import Backlog
 from skywatch.live.gateway.events import Place
 from skywatch.live.gateway.heard import Heard, Places, heard
@@ -93,7 +92,7 @@ def least(shards: Sequence[Watermark]) -> Watermark:
 class Feed:
     def __init__(self, node: Node) -> None:
         self._node, self.now = node, node.now
-        self.absentees, self._places = Absentees(node), Places()
+        self._places = Places()
         self.following: dict[Place, Follower] = {}  # the open verdict streams
         self._watched: dict[str, float] = {}  # operators that `recent` may be asked for, until when
         self._backlogs: dict[str, Backlog] = {}
@@ -234,7 +233,8 @@ class Feed:
         own = self._node.registry.all_operators.get(operator) if operator else None
         place = self._places.of(own) if own else EVERYWHERE
         through, delayed, partial, unlooked = heard(sent, place, self.now() + late_s)
-        partial = partial or self.absentees.may_hold_input()
+        layout = self._node.newest_layout  # an earlier release's shards do not tell of a lent log
+        partial = partial or any(map(layout.takes_feeders, layout.lost))
         return Heard(through, delayed or self.stalled(), partial, unlooked)
 
     def _neighbours(self) -> int:

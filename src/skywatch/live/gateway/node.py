@@ -75,7 +75,6 @@ async def open_gateway(node: Node, group: asyncio.TaskGroup) -> Gateway:
     feed = Feed(node)
     await feed.find_end()
     group.create_task(feed.follow())
-    group.create_task(feed.absentees.watch())
     group.create_task(node.way.claim_while(lambda: node.now() - feed.issued() > LATE_S))
     alerts = await SavedAlerts.load(await store.log(ALERTS))
     marks, heartbeats = Marks(await store.ledger(MARKS)), Heartbeats(alerts)

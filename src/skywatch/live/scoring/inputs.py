@@ -28,6 +28,7 @@ class Inputs:
     def __init__(self, store: Store, shard: Shard, progress: Progress) -> None:
         self._store, self._shard = store, shard
         self.pacer = Pacer(progress.now, progress.consumed)
+        self.writers: Mapping[int, str] = {}  # the machine that is to write each log
         self._uptime_s = asyncio.get_running_loop().time
         self._arrived = asyncio.Event()
         self._taken = asyncio.Event()
@@ -54,7 +55,8 @@ class Inputs:
                 told, now = decode_watermark(message.data), self._uptime_s()
                 if told.through is None:
                     self.pacer.note_stalled(told.ingest, now)
-                else:
+                # A stand-in may go on for a while after its log's owner is back, with a backlog.
+                elif told.machine in ("", self.writers.get(told.ingest, told.machine)):
                     self.pacer.offer_watermark(told.ingest, told.last, told.through, now)
                 self._arrived.set()
 

@@ -263,9 +263,10 @@ async def _until_old_zeros_are_gone(models: Models, leapt_at: float) -> None:
 
 
 def _follow_layout(inputs: Inputs, layout: Layout) -> None:
-    pacer, domains = inputs.pacer, layout.domains
-    pacer.domains = {node.index: domains[node.machine] for node in layout.with_role(Role.INGEST)}
-    inputs.include(pacer.domains)
+    inputs.writers = {node.index: node.machine for node in layout.with_role(Role.INGEST)}
+    domains = layout.domains
+    inputs.pacer.domains = {ingest: domains[name] for ingest, name in inputs.writers.items()}
+    inputs.include(inputs.writers)
 
 
 def _count(verdicts: Array) -> None:

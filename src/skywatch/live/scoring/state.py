@@ -35,9 +35,8 @@ from skywatch.live.scoring.pacer import BEHIND_S, Slice, TickInput
 from skywatch.storage.log import Store, Writer
 
 DOUBT_S: Final = LONGEST_HOLD_S + 0.6
-"""After a log last lagged. The next tick takes the end of its backlog, which may then wait."""
-RETURN_S: Final = 60.0
-"""After a lost machine is taken back. By then its log is its own, and lags or shows its backlog."""
+"""After a log last lagged. The next tick takes the end of its backlog, which may then wait.
+Also after a log was last lent: by then it lags, unless its owner has written to it."""
 VERIFIED_TICKS: Final = 25
 
 _BROKEN_TICKS = Counter("skywatch_broken_ticks", "Ticks that broke an invariant of the engine")
@@ -113,7 +112,7 @@ class ShardState:
     def _progress_after(self, due: TickInput, clock: float, report: Report | None) -> Progress:
         last, judged_by = self._announced, due.now + DOUBT_S
         held_from = min([due.now, *(read.through for read in due.consumed.values())])
-        lent_until = due.now + RETURN_S if self.has_lent_log else last.lent_until
+        lent_until = judged_by if self.has_lent_log else last.lent_until
         is_held = due.lagging or due.now < lent_until
         lacks = [
             each for each in last.lacking if each.places != due.lacking and due.now < each.until

@@ -52,6 +52,7 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True):
     ingest: int
     last: int
     through: float | None  # None if it has, and waits for its log to take that in order
+    machine: str = ""  # an earlier release does not say
 
 
 class _Request(msgspec.Struct, frozen=True, array_like=True):
@@ -92,7 +93,7 @@ class SliceServer:
 
     async def publish_watermark(self, through: float | None) -> None:
         """In place of an empty entry. With a time, all that came before must be committed."""
-        watermark = Watermark(self._ingest, self._last, through)
+        watermark = Watermark(self._ingest, self._last, through, self._machine)
         await self._store.bus.publish(_WATERMARKS, msgspec.msgpack.encode(watermark))
 
     async def serve(self) -> None:
