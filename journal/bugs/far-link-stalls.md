@@ -19,6 +19,6 @@
 Since [the status goes by place](../status-by-place.md), lagging nodes no longer delay an operator that lacks nothing. That run was not repeated, and the other suspect remains: `delayed` begins when a watermark is 1.75 s old, because the engine may hold a message until 3.25 s after it was sent.
 With two of six machines dead and 500 aircraft, none of 423 and of 426 statuses said `delayed` from 10 s after the loss (`python -m benchmarks.failover lose-two`, before and after this release's work on failover). So the loss alone does not cause it.
 In the whole `world`, streams were typically 2.0 s behind over a run with a cut, and 78% of statuses said `delayed`.
-To do better, a tick would have to say how old its oldest unjudged message really is.
+In a later run, most of that was [one starved survivor's backlog](../a-starved-survivor.md), and shards that waited for its log. A tick that said how old its oldest unjudged message is would [gain nothing](../a-starved-survivor.md#not-built).
 
 Tests, expected to fail: the three timed promises on data centres in tests/faults/test_partitions.py.

@@ -15,6 +15,6 @@ Reading the code showed more ways for one stream to hold up others, which the te
 
 **Cure.** Threads decode and spell, convoys are graded by pace and read side by side, and operators take turns after live streams. [Streams that are behind](../streams-behind.md) has the design, the figures, and what is still slow.
 
-**Still open.** In one run of the whole, regional streams took 187 to 297 s, and three worldwide ones and one slow gateway's 45 were not current when it ended at 300 s. That is a matter of speed, so the benchmark shows it and no test does.
+**Still open.** In one run of the whole, regional streams took 187 to 297 s, and three worldwide ones and one slow gateway's 45 were not current when it ended at 300 s. The next run had four and 45. It could not time the rest, since [another delay](../a-starved-survivor.md) hid them until 220 s. That is a matter of speed, so the benchmark shows it and no test does.
 
 **Tests.** tests/live/gateway/test_convoys.py. Those for a slow client, a short backlog, an operator with many streams, memory and the first to come back each fail with their rule taken out.

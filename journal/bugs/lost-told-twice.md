@@ -1,0 +1,13 @@
+# A suspect's followers were told twice that it was lost
+
+**Cured.** Found by the fault rig, in `datacenters --machines 3 --lost 60 --uneven --world medium --seed 7302 dc2-is-cut-off`. The cut plays no part.
+
+**Cause.** A `lost` also goes to where the crowd last put a suspect, and that place is kept through verdicts that decide nothing. It was kept through a `lost` too.
+So when the aircraft was faintly heard again, and fell silent again, those operators got a second `lost` with no verdict between.
+
+**Cure.** The place is kept only until they have been told.
+
+**A wrong check.** The same run broke "lost is deserved" 18 times. A suspect's last verdict was `insufficient_coverage`, and so went only to the operator whose region it claimed. The other operator's `lost` rightly came 10 s after that message,
+but the check counted from the last verdict that its client was sent. It now also accepts 10 s of silence after a later verdict that the client was not sent.
+
+**Test.** `test_it_is_lost_there_only_once_unless_it_is_placed_again` in tests/core/engine/test_lost.py.
