@@ -3,6 +3,7 @@
 SKYWATCH_SEEDS=1000:1300 runs other flights.
 """
 
+import asyncio
 import os
 from functools import partial, reduce
 from math import inf
@@ -15,13 +16,16 @@ import pytest
 from skywatch.core.engine.backlogs import Review
 from skywatch.core.engine.carryover import CARRYOVER, carryover_after
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.episodes import span_of
 from skywatch.core.engine.outcome import began_of
 from skywatch.core.intake.records import BACKLOG, empty_batch
 from skywatch.core.second_look import look
 from skywatch.core.second_look.case import Episode
-from skywatch.core.second_look.telling import cause_of, is_news
-from skywatch.offline.looking_back import LookingBack
-from tests.core.engine.stage import EVERYONE, HEAD, T0, Stage, cruise
+from skywatch.core.second_look.planning import Look
+from skywatch.core.second_look.telling import cause_of, finding
+from skywatch.offline.dispatching import Dispatching
+from skywatch.offline.looking_back import LookingBack, Reviewed
+from tests.core.engine.stage import EVERYONE, HEAD, T0, Stage, cruise, passing_by
 from tests.core.engine.test_late import ASIDE, hold
 from tests.live.delivery.outcomes import WEST, change
 
@@ -42,7 +46,7 @@ def flight(spoofs, hidden, length_s):
 
 
 def incidents_of(stage):
-    """Each one's span and ending, as its last alert has them."""
+    """Each one's span and ending, as its last change has them."""
     stage.run()
     opened = [each.incident for each in stage.incidents if each.state == "opened"]
     last = {each.incident: each for each in stage.incidents}
@@ -94,15 +98,71 @@ def test_clean_verdicts_from_before_a_look_count_towards_closing_its_incident():
     assert_told(flight(spoofs, [(44, 62, 76), (109, 142, 200)], 260), spoofs)
 
 
-@pytest.mark.xfail(reason="backlog-spoof-cut-short", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("hidden", [(38, 70, 150), (60, 92, 150)], ids=["its start", "its end"])
+def with_teachers(stage, length_s):
+    """From other traffic a look learns the clocks that keep a spoof convicted."""
+    for k in range(10):
+        place = passing_by(60 * np.cos(k), 60 * np.sin(k), 2.0 * k)
+        stage.fly(0, length_s, place, place, head=HEAD + 1 + k)
+    return stage
+
+
+def alerts_of(stage):
+    dispatching = Dispatching(locates=False)
+    for outcome in stage.outcomes:
+        dispatching.take(outcome)
+    dispatching.finish()
+    spells = [e for e in {e.key: e for e in dispatching.spells}.values() if not e.merged_into]
+    return [each.alert for each in dispatching.deliveries], spells
+
+
+@pytest.mark.parametrize(
+    "hidden",
+    [(38, 70, 95), (60, 92, 100), (38, 70, 150), (60, 92, 150)],
+    ids=["its start", "its end", "its start, once closed", "its end, once closed"],
+)
 def test_a_spoof_that_a_backlog_hid_in_part_has_its_whole_times(hidden):
-    assert_told(flight([(40, 90, 150)], [hidden], 220), [(40, 90)])
+    assert_told(stage := with_teachers(flight([(40, 90, 150)], [hidden], 180), 100), [(40, 90)])
+    alerts, (spell,) = alerts_of(stage)
+    assert [each.state for each in alerts].index("closed") == len(alerts) - 1
+    assert (spell.since - T0, spell.last_seen - T0) == pytest.approx((40, 90), abs=5)
+    if hidden[-1] < 120:  # it was still open
+        for alert in alerts[-2:]:
+            assert np.subtract(span_of(alert), T0) == pytest.approx((40, 90), abs=5)
 
 
-@pytest.mark.xfail(reason="long-spoof-two-incidents", strict=True, raises=AssertionError)
-def test_a_spoof_that_takes_two_looks_has_one_incident_with_its_whole_times():
-    assert_told(flight([(40, 275, 150)], [(38, 260, 320)], 400), [(40, 275)])
+@pytest.mark.parametrize(("looks_at", "closes_at"), [(140, 140), (inf, 182)])
+def test_an_incident_waits_up_to_a_minute_for_a_look_that_could_widen_it(looks_at, closes_at):
+    stage, engine = flight([(40, 90, 150)], [(38, 70, 110)], 200), LookingBack()
+    for now, batch in stage.batches():
+        outcome, _ = Reviewed.tick(engine, batch, stage.model, now, now)
+        engine.looks.keep(now, batch, outcome)
+        if now >= T0 + looks_at and len(owed := engine.owed_looks()):
+            engine.review = Review(now, asyncio.run(engine.looks.take(owed, stage.model)))
+        if closed := [each for each in outcome.incidents if each.state == "closed"]:
+            break
+    assert closed[0].issued - T0 == pytest.approx(closes_at, abs=3)
+    assert closed[0].spoofed_from - T0 == pytest.approx(40 if looks_at < inf else 70, abs=2)
+
+
+@pytest.mark.parametrize("hidden_until", [260, 280], ids=["its start", "all of it"])
+def test_a_spoof_that_takes_two_looks_has_one_incident_with_its_whole_times(hidden_until):
+    stage = with_teachers(flight([(40, 275, 150)], [(38, hidden_until, 330)], 380), 290)
+    assert_told(stage, [(40, 275)])
+
+
+def test_a_look_closes_an_incident_whose_aircraft_left_before_its_backlog_came():
+    stage = with_teachers(flight([(40, 60, 150)], [(50, 110, 130)], 110), 150)
+    assert_told(stage, [(40, 60)])
+
+
+def test_a_message_that_is_convicted_as_it_arrives_prolongs_no_spoof():
+    stage = Stage().fly(0, 20).fly(20, 30, claim := partial(cruise, north_km=150))
+    stage.model.radios["zero"] = stage.model.radios["zero_ends"] = 0  # so no time is proven
+    verdicts = stage.fly(30, 40, claim, late_s=60, flags=BACKLOG).fly(101, 140).run()
+    assert any(each["verdict"] == "suspect" and each["time"] > T0 + 90 for each in verdicts)
+    alerts, spells = alerts_of(stage)
+    ends = [each.spoofed_until for each in alerts] + [each.last_seen for each in spells]
+    assert max(ends) - T0 == pytest.approx(40, abs=2)
 
 
 def test_an_incident_that_closes_as_it_opens_leaves_the_open_one_to_the_next_engine():
@@ -125,11 +185,13 @@ def test_a_finding_that_comes_again_after_a_failover_opens_nothing():
     assert not tick(successor, review=Review(0.0, alerts))[0].incidents
 
 
-@pytest.mark.parametrize(("basis", "is_new"), [("arrived", False), ("sent", True)])
-def test_a_spoof_whose_messages_were_convicted_as_they_arrived_is_no_news(basis, is_new):
+@pytest.mark.parametrize(("frame", "told_as"), [("f", "000001-1"), ("another", None)])
+def test_a_spoof_whose_messages_were_convicted_as_they_arrived_is_of_that_incident(frame, told_as):
     episode = Episode(change(1, "opened", WEST, issued=T0 + 50), "f", T0 + 60, 8, {"f"}, [], inf)
-    row = {"frame": "f", "time": T0 + 130, "time_basis": basis, "verdict": "suspect"}
-    assert is_news(episode, pa.Table.from_pylist([row | {"incident": "000001-1"}])) == is_new
+    row = {"id": "", "seq": 1, "revision": 0, "frame": frame, "time": T0 + 130}
+    row |= {"verdict": "suspect", "incident": "000001-1", "resolution_km": inf}
+    look = Look(T0, T0 + 100, frozenset([1]))
+    assert finding(episode, pa.Table.from_pylist([row]), look).told_as == told_as
 
 
 def test_a_look_names_a_false_message_though_an_honest_one_arrived_during_the_spoof():

@@ -14,7 +14,7 @@ from skywatch.core.second_look.planning import Look
 from skywatch.core.second_look.reordering import extent, sent_in
 from skywatch.live.scoring import desk
 from skywatch.offline.looking_back import LookingBack
-from tests.core.engine.stage import EVERYONE, T0, Stage
+from tests.core.engine.stage import EVERYONE, T0, Stage, cruise
 from tests.core.engine.test_late import ASIDE, hold
 
 TOO_OLD = pytest.mark.xfail(reason="long-outage-spoof-unalerted", strict=True, raises=IndexError)
@@ -56,6 +56,32 @@ def test_the_time_that_two_were_held_up_is_owed_in_whatever_order_their_parts_co
 
 def test_a_span_that_other_hearers_checked_finely_is_owed_none():
     assert not len(owed(hold(Stage().fly(0, 100, by=range(2, 8)), 40, 60, 70, by=range(2))))
+
+
+@pytest.mark.parametrize(
+    ("until", "claim", "is_owed"), [(48, cruise, False), (52, cruise, True), (43, ASIDE, True)]
+)
+def test_a_short_span_is_owed_one_only_if_its_claims_leave_the_path(until, claim, is_owed):
+    stage = hold(Stage().fly(0, 40).fly(until, 100), 40, until, 70, claim, by=EVERYONE)
+    assert bool(len(owed(stage))) == is_owed
+
+
+def test_copies_that_are_dated_before_any_message_of_their_aircraft_are_owed_none():
+    stage = Stage().fly(0, 100, by=range(2, 8))
+    stage.fly(40, 70, by=range(2), flags=BACKLOG)
+    stage._rows = [(*e[:6], 300.0 * (e[5] < 2), *e[7:]) for e in stage._rows]  # two counters step
+    assert not len(owed(stage))
+
+
+@pytest.mark.parametrize(("claim", "reaches"), [(cruise, False), (ASIDE, True)])
+def test_an_overdue_look_holds_up_only_its_aircrafts_own_place_if_that_is_sure(claim, reaches):
+    stage, engine = Stage().fly(0, 40).fly(40, 60, claim, by=[7]).fly(60, 70), Engine()
+    hold(stage, 40, 60, 70, claim)
+    for now, batch in stage.batches():
+        engine.tick(batch, stage.model, now, now)
+    runs = np.frombuffer(desk.unlooked(engine, T0 + 130, stage.model.sites), "<u2")
+    here, near = squares.squares_at(np.array([50.0, 53.0]), np.array([8.0, 8.0]))
+    assert [*runs.searchsorted([here, near], "right") % 2] == [1, reaches]
 
 
 def crowd_without_clocks():

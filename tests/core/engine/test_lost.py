@@ -96,3 +96,13 @@ def test_a_suspect_that_fades_out_is_lost_also_where_it_really_is(is_resumed):
     (lost,) = (row for each in outcomes for row in each.lost)
     assert (lost["route_true_lat"], lost["route_true_lon"]) == pytest.approx(cruise(20), abs=0.05)
     assert (lost["route_lat"], lost["route_lon"]) == pytest.approx(claim(24), abs=0.05)
+
+
+def test_it_is_lost_there_only_once_unless_it_is_placed_again():
+    def claim(t):
+        return cruise(t, east_km=150)
+
+    stage = Stage().fly(0, 10).fly(10, 20, claim).fly(35, 38, claim, by=[0])
+    assert stage.run()[-1]["verdict"] == "insufficient_coverage"
+    first, second = (row for each in stage.outcomes for row in each.lost)
+    assert np.isfinite(first["route_true_lat"]) and np.isnan(second["route_true_lat"])

@@ -18,7 +18,7 @@ from skywatch.live.gateway.index import Index
 from skywatch.live.gateway.searches import Search
 from skywatch.storage.log import Entry
 from tests.cluster.released.samples import unpack
-from tests.live.delivery.outcomes import EAST, WEST, change
+from tests.live.delivery.outcomes import EAST, WEST, change, verdict
 from tests.live.delivery.test_area_events import AIRPORT, ring
 from tests.live.gateway.rig import until
 from tests.live.gateway.test_queries import Api, spoof
@@ -51,6 +51,22 @@ async def test_a_closed_incident_keeps_its_story_and_is_found_by_callsign(rig, a
         answer = await api.ask("get", "/v1/incidents", params={"aircraft": aircraft})
         assert answer["incidents"] == found
     assert await api.ask("get", "/v1/incidents", params={"aircraft": "' OR 1 --"}) == 400
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+async def test_a_search_finds_an_incident_by_the_times_that_a_look_added(rig, api, is_closed):
+    now = time.time()
+    opened = replace(change(1, "opened", WEST, issued=now), spoofed_from=now, spoofed_until=now)
+    await say(rig, api, opened, *[replace(opened, state="closed", ending="cleared")] * is_closed)
+    await rig.shards[0].say([], [replace(opened, state="widened", spoofed_from=now - 300)])
+    window = {"since": now - 200, "until": now - 100}
+    async with asyncio.timeout(20):
+        while not (await api.ask("get", "/v1/incidents", params=window))["incidents"]:
+            await rig.shards[0].say([verdict(2, WEST)])
+            await asyncio.sleep(0.1)
+    assert len((await api.ask("get", "/v1/spells", params=window))["spells"]) == 1
+    page = await api.ask("get", "/v1/incidents/{incident}", incident=opened.incident)
+    assert [e["state"] for e in page["alerts"]] == ["opened", "closed" if is_closed else "updated"]
 
 
 async def test_an_incident_closes_however_many_alerts_come_between(rig, api):

@@ -223,7 +223,7 @@ def test_a_look_at_an_old_span_that_never_ends_holds_up_no_new_one(monkeypatch):
 
     async def with_an_old_span(*args):
         owed = await hand_in(*args)
-        old = np.array([(START - 5000, START - 4000, START, 1, 0)], OWED)
+        old = np.array([(START - 5000, START - 4000, START, 1, 0, np.nan, np.nan)], OWED)
         return msgspec.structs.replace(owed, spans=join([owed.spans, old]))
 
     async def slowly(look, *rest):

@@ -9,7 +9,7 @@ from msgspec.structs import astuple, replace
 
 from skywatch.base.jit import Array, Record
 from skywatch.core.engine.callsigns import callsign_of
-from skywatch.core.engine.episodes import LATEST_ALERT_S, Episodes, covered_until
+from skywatch.core.engine.episodes import LATEST_ALERT_S, Episodes, covered_until, span_of
 from skywatch.core.engine.judging import arrears, incidents
 from skywatch.core.engine.judging.context import Tick, Work
 from skywatch.core.engine.judging.records import Sky
@@ -17,15 +17,15 @@ from skywatch.core.engine.outcome import Found, IncidentChange, incident_id
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.records import NONE
 
-OWED = np.dtype(
-    [("since", "f8"), ("until", "f8"), ("at", "f8"), ("aircraft", "u4"), ("receiver", "i4")],
-    align=True,
-)
+_FIELDS: Final = {"since": "owed_since", "until": "owed_until", "at": "owed_came"}
+_WHERE: Final = [("receiver", "i4"), ("lat", "f4"), ("lon", "f4")]
+OWED = np.dtype([*((name, "f8") for name in _FIELDS), ("aircraft", "u4"), *_WHERE], align=True)
 """A span of an aircraft's flight that wants a second look, and has since its copies came `at`.
 
-`receiver` is one of its late hearers, and so tells roughly where it really was.
+`receiver` is one of its late hearers, and so tells roughly where it really was if `lat` is NaN.
 """
 
+_SAME_S: Final = 2.0  # times that differ by less are not worth a correction
 _FOUND_LATE: Final = "This was found afterwards, in receptions that were held up on their way."
 _ENDINGS: Final = {
     "cleared": "It was over when it was found: the receivers had confirmed the position for 30 s.",
@@ -86,9 +86,9 @@ class Backlogs:
         rows, addresses = sky.aircraft["arrears"], np.asarray(sky.addresses)
         slots = np.flatnonzero((rows["owed_at"] > 0.0) & (addresses != NONE))
         owed = np.zeros(len(slots), OWED)
-        owed["since"], owed["until"] = rows["owed_since"][slots], rows["owed_until"][slots]
-        owed["at"], owed["aircraft"] = rows["owed_at"][slots], addresses[slots]
-        owed["receiver"] = rows["receiver"][slots]
+        owed["aircraft"] = addresses[slots]
+        for name in *_FIELDS, *dict(_WHERE):
+            owed[name] = rows[_FIELDS.get(name, name)][slots]
         return owed
 
 
@@ -108,39 +108,59 @@ def take_findings(
     roster: Roster, past: Episodes, alerts: Sequence[Found], issued: float
 ) -> list[IncidentChange]:
     """Each spoof is part of an incident that is known, or else gets its own."""
-    changes = []
+    changes = list[IncidentChange]()
     for found in alerts:
-        address = int(found.aircraft, 16)
-        (slot,) = roster.known_slots(np.array([address], np.uint32))
-        if slot == NONE or issued > found.time + LATEST_ALERT_S:
-            continue
-        incident = roster.sky.aircraft["incident"][slot]
-        since, until = found.spoofed_from or found.time, found.spoofed_until or found.time
-        if past.absorb(address, since, until, until + incidents.UNSEEN_S * (not found.ending)):
-            continue
-        if incident["began"] and (not found.ending or _overlaps(incident, since, until)):
-            incidents.widen(incident, since, until)
-            continue
-        if found.ending:
-            began = incidents.next_began(incident, float(issued))
-        else:
-            began = incidents.adopt(incident, found, issued)
-        opened = replace(
-            IncidentChange(*astuple(found)[:-1]),
-            incident=incident_id(address, began),
-            state="opened",
-            issued=issued,
-            evidence=f"{found.evidence} {_FOUND_LATE}",
-            callsign=callsign_of(int(roster.sky.aircraft["callsign"][slot])),
-            renewed=None,
-            ending=None,
-        )
-        changes.append(opened)
-        if ending := found.ending:
-            over = {"evidence": _ENDINGS[ending], "ending": ending, "offset_km": None}
-            changes.append(replace(opened, state="closed", **over))
-            past.note(changes[-1:])
+        (slot,) = roster.known_slots(np.array([int(found.aircraft, 16)], np.uint32))
+        if slot != NONE and issued <= found.time + LATEST_ALERT_S:
+            past.note(taken := _take(roster.sky.aircraft[slot], past, found, issued))
+            changes += taken
     return changes
+
+
+def _take(aircraft: Record, past: Episodes, found: Found, issued: float) -> list[IncidentChange]:
+    address, incident = int(found.aircraft, 16), aircraft["incident"]
+    since, until = span_of(found)
+    reach = max(found.reach, until + incidents.UNSEEN_S * (not found.ending))
+    name = incident_id(address, int(incident["began"])) if incident["began"] else None
+    change = replace(
+        IncidentChange(*astuple(found)[: len(IncidentChange.__struct_fields__)]),
+        issued=issued,
+        callsign=callsign_of(int(aircraft["callsign"])),
+        renewed=None,
+        ending=None,
+    )
+    if not (name and found.told_as == name):
+        if known := past.meeting(address, since, reach, found.told_as):
+            return _widened(replace(change, incident=known[0], ending="cleared"), found, *known[1:])
+        if found.told_as:  # it closed under an earlier engine
+            return []
+        if not name or (found.ending and not _overlaps(incident, since, until)):
+            is_over = found.ending and (name or not found.is_cut)
+            began = incidents.next_began(incident, float(issued)) if is_over else None
+            name = incident_id(address, began or incidents.adopt(incident, found, issued))
+            evidence = f"{found.evidence} {_FOUND_LATE}"
+            opened = replace(change, incident=name, state="opened", evidence=evidence)
+            return [opened, _closed(opened, found)] if is_over else [opened]
+    known_from, known_until = float(incident["spoofed_from"]), float(incident["spoofed_until"])
+    incidents.widen(incident, since, until)
+    changes = _widened(change := replace(change, incident=name), found, known_from, known_until)
+    if found.ending and not found.is_cut and until > known_until - _SAME_S:
+        changes.append(_closed(incidents.close(incident, change), found))
+    return changes
+
+
+def _widened(
+    change: IncidentChange, found: Found, known_from: float, known_until: float
+) -> list[IncidentChange]:
+    since, until = span_of(found)
+    is_news = since < known_from - _SAME_S or until > known_until + _SAME_S
+    times = {"spoofed_from": min(since, known_from), "spoofed_until": max(until, known_until)}
+    return [replace(change, state="widened", **times)] if is_news and found.reach else []
+
+
+def _closed(change: IncidentChange, found: Found) -> IncidentChange:
+    evidence = _ENDINGS[found.ending or ""]
+    return replace(change, state="closed", evidence=evidence, ending=found.ending, offset_km=None)
 
 
 def _overlaps(incident: Record, since: float, until: float) -> bool:

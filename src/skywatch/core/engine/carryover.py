@@ -60,7 +60,8 @@ def lasting_changes(outcome: Outcome) -> list[tuple[IncidentChange, int]]:
     )
     brief = opened & closed
     lasting = (each for each in outcome.incidents if each.incident not in brief)
-    return [(each, 0 if each.state == "closed" else began_of(each)) for each in lasting]
+    alerts = (each for each in lasting if each.state != "widened")
+    return [(each, 0 if each.state == "closed" else began_of(each)) for each in alerts]
 
 
 def _overlaid(older: Array, newer: Array) -> Array:

@@ -9,12 +9,14 @@ from skywatch.base.jit import Array
 from skywatch.base.records import join
 from skywatch.core.engine.judging import arrears
 from skywatch.core.engine.judging.incidents import CLEARING_S
-from skywatch.core.engine.outcome import IncidentChange, began_of
+from skywatch.core.engine.outcome import IncidentChange, began_of, incident_id
 
 LATEST_ALERT_S: Final = arrears.OLDEST_S
 """No finding is taken later than this after its message."""
 
-EPISODE = np.dtype([("since", "f8"), ("until", "f8"), ("aircraft", "u4")], align=True)
+EPISODE = np.dtype(
+    [("since", "f8"), ("until", "f8"), ("covered", "f8"), ("aircraft", "u4"), ("began", "u4")]
+)
 
 
 def covered_until(began: int, spoofed_until: float, closed: float) -> float:
@@ -33,19 +35,30 @@ class Episodes:
         self.rows = join([self.rows, rows])
 
     def note(self, changes: Iterable[IncidentChange]) -> None:
-        if closed := [each for each in changes if each.state == "closed"]:
-            kept = self.rows["until"] > closed[-1].issued - LATEST_ALERT_S
+        """One that is widened gets a further row."""
+        if closed := [each for each in changes if each.state == "closed" or each.ending]:
+            kept = self.rows["covered"] > closed[-1].issued - LATEST_ALERT_S
             self.rows = join([self.rows.compress(kept), np.array([*map(_row, closed)], EPISODE)])
 
-    def absorb(self, aircraft: int, since: float, until: float, reach: float) -> bool:
-        """Widen those that this spoof meets by `reach`, and return whether there are any."""
-        rows = self.rows
-        met = (rows["aircraft"] == aircraft) & (rows["since"] <= reach) & (rows["until"] >= since)
-        rows["since"][met] = np.minimum(rows["since"][met], since)
-        rows["until"][met] = np.maximum(rows["until"][met], until + CLEARING_S)
-        return bool(met.any())
+    def meeting(
+        self, aircraft: int, since: float, until: float, name: str | None
+    ) -> tuple[str, float, float] | None:
+        """The name and times of the incident with this name, or else of the first in this time."""
+        rows = self.rows.compress(self.rows["aircraft"] == aircraft)
+        names = [incident_id(aircraft, began) for began in rows["began"].tolist()]
+        met = np.flatnonzero((rows["since"] <= until) & (rows["covered"] >= since))
+        if not name and len(met):
+            name = names[met[rows["since"][met].argmin()]]
+        own = rows.compress([each == name for each in names])
+        if name and len(own):
+            return name, float(own["since"].min()), float(own["until"].max())
+        return None
 
 
-def _row(closed: IncidentChange) -> tuple[float, float, int]:
-    since, until = closed.spoofed_from or closed.time, closed.spoofed_until or closed.time
-    return since, covered_until(began_of(closed), until, closed.time), int(closed.aircraft, 16)
+def span_of(change: IncidentChange) -> tuple[float, float]:
+    return change.spoofed_from or change.time, change.spoofed_until or change.time
+
+
+def _row(closed: IncidentChange) -> tuple[float, float, float, int, int]:
+    (since, until), began = span_of(closed), began_of(closed)
+    return since, until, covered_until(began, until, closed.time), int(closed.aircraft, 16), began

@@ -59,6 +59,7 @@ class VerdictRow(Row):
     missing: UInt8  # listening receivers that should have heard the claim, and did not
     confirmed: bool  # its incident is, if it names one
     time_basis: UInt8
+    waited_s: UInt8  # from its likeliest sending until `time`, or LONG_WAIT
     vertical_resolution_km: Float32  # NaN, or 0 from engines 1 to 5, if the altitude is unchecked
 
 
@@ -66,6 +67,9 @@ VERDICT = dtype_of(VerdictRow)
 
 COARSEST_CLEAN_KM: Final = 50.0
 """Evidence that cannot rule out this error gives insufficient coverage."""
+
+LONG_WAIT: Final = 255
+"""The `waited_s` of a message that waited at least so long, or that nothing dates."""
 
 UNTOLD: Final = 0xFFFF_FFFF
 """The `seq` of a late verdict whose place in the order cannot be told."""
@@ -174,10 +178,14 @@ TRACK_POINT = dtype_of(TrackPoint)
 
 
 class IncidentChange(msgspec.Struct, frozen=True):
-    """An incident opened or closed, or its true position is worth telling again."""
+    """An incident opened or closed, or its true position is worth telling again.
+
+    One that is `widened` is no alert. A second look has found more of an incident, and gives an
+    `ending` if that has closed already.
+    """
 
     incident: str
-    state: Literal["opened", "updated", "closed"]
+    state: Literal["opened", "updated", "closed", "widened"]
     aircraft: str
     verdict_id: str
     issued: float
@@ -205,6 +213,9 @@ class Found(IncidentChange, frozen=True):
     """A second look's last word on a spoof. It has an `ending` if it is known to be over."""
 
     clean_s: float = 0.0  # if not, the time of clean verdicts that has counted towards that
+    reach: float = 0.0  # no clearing parts it from a spoof that had begun by then; 0 in edition 3
+    is_cut: bool = False  # it lasted as long as the look, so the next may find more
+    told_as: str | None = None  # the incident under which some of its messages were convicted
 
 
 class Outcome(msgspec.Struct, frozen=True):

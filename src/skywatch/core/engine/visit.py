@@ -10,7 +10,7 @@ import math
 
 from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.rows import Rows
-from skywatch.core.engine.judging import aside, silence, standing
+from skywatch.core.engine.judging import arrears, aside, silence, standing
 from skywatch.core.engine.judging.context import Output, Tick, Work
 from skywatch.core.engine.judging.issuing import judge
 from skywatch.core.engine.judging.records import Aircraft, Sky
@@ -134,6 +134,7 @@ def _judge_if_next(
     chains.remember(sky, aircraft, chains.NUMBERED, verdict, message.claim.time, tick.now, entry)
     outvoting.note_numbered(aircraft, tracks, message, tick.now)
     ordering.note_numbered(aircraft)
+    arrears.note_numbered(aircraft, message, tick.now)
     _note_last(aircraft, message, tick.issued)
     precedence.note_last_copies(aircraft, message, sky.copies)
     return 0.0

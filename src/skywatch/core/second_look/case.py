@@ -82,7 +82,7 @@ class Episode(NamedTuple):
     clean_times: list[float]  # of the clean verdicts that followed, before any next episode
     next_since: float  # when that began
 
-    def alert(self, verdict_id: str, time: float, ending: Ending | None, clean_s: float) -> Found:
+    def alert(self, verdict_id: str, time: float) -> Found:
         """A look's own verdicts are never issued, so its alert names one that was.
 
         That one's time may be of its arrival, by when the aircraft had flown on.
@@ -90,8 +90,7 @@ class Episode(NamedTuple):
         alert = replace(self.last_alert, verdict_id=verdict_id, time=time, spoofed_until=self.until)
         flown_km = 1e-3 * FASTEST_M_S * math.floor(abs(time - self.last_alert.time))
         radius_km = alert.true_radius_km and alert.true_radius_km + flown_km
-        told = asdict(replace(alert, true_radius_km=radius_km, ending=ending))
-        return Found(**told, clean_s=clean_s)
+        return Found(**asdict(replace(alert, true_radius_km=radius_km)))
 
 
 class Heard(NamedTuple):

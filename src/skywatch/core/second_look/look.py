@@ -2,7 +2,7 @@
 
 A backlog is live traffic to them. Its copies meet, however far apart their feeds came back, and the
 clocks are learned from the backlog itself. The look's verdicts are not published, since every
-message has had its own. Only its incidents are, and the live engine decides whether each is new.
+message has had its own. Only its incidents are, and the live engine decides what each adds.
 """
 
 import math
@@ -16,8 +16,7 @@ from msgspec.structs import replace
 
 from skywatch.base.jit import Array
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.judging.incidents import CLEARING_S
-from skywatch.core.engine.outcome import Found, IncidentChange
+from skywatch.core.engine.outcome import Found
 from skywatch.core.engine.sequencing.records import SETTLE_S
 from skywatch.core.intake.records import Batch
 from skywatch.core.learning.teacher import Calibrator
@@ -32,7 +31,6 @@ from skywatch.core.second_look.case import (
     Heard,
     Lesson,
     by_aircraft,
-    clean_seconds,
     hear,
     timeless,
 )
@@ -41,9 +39,9 @@ from skywatch.core.second_look.district import District
 from skywatch.core.second_look.gathering import Gathering
 from skywatch.core.second_look.listened import Listened
 from skywatch.core.second_look.misdating import misdated
-from skywatch.core.second_look.planning import LEAD_S, Look
+from skywatch.core.second_look.planning import Look
 from skywatch.core.second_look.reordering import in_order_of_sending, sent_in, ticks
-from skywatch.core.second_look.telling import cause_of, confirmed, ending_of, is_news, was_told
+from skywatch.core.second_look.telling import confirmed, finding, is_news
 
 _SUSPECTS_AT_ONCE: Final = 5 * MOST_ACCUSED  # whose verdicts are read
 _COUNTED_OF: Final = 500  # of more aircraft's copies, only so many's worth are counted
@@ -69,7 +67,7 @@ class Result(NamedTuple):
     """The look is done with these aircraft."""
 
     aircraft: frozenset[int]
-    found: tuple[Found, ...] = ()  # every spoof of theirs that no verdict has told of
+    found: tuple[Found, ...] = ()  # every spoof of theirs, whether or not it was told
     case: Case | None = None  # from which those come
 
 
@@ -158,19 +156,14 @@ class _Study:
         self._model = self._district.model
         self._engine, self._calibrator = Engine(), Calibrator(self._model)
         self._lessons: list[Lesson] = []
-        self.suspects: dict[int, dict[str, IncidentChange]] = {}  # each incident's last alert
-        self._ends: dict[str, float] = {}  # of the spoofs of those that have closed
+        self.suspects = set[int]()
 
     def go_on(self) -> bool:
         """Take the next second, unless none is left."""
         for now, batch in self._ticks:
             outcome, training = self._engine.tick(batch, self._model, now, now)
             self._calibrator.observe(training, self._engine.listening.spans, self._model)
-            for alert in outcome.incidents:
-                if alert.state == "closed":
-                    self._ends[alert.incident] = alert.spoofed_until or alert.time
-                else:
-                    self.suspects.setdefault(int(alert.aircraft, 16), {})[alert.incident] = alert
+            self.suspects.update(int(each.aircraft, 16) for each in outcome.incidents)
             if now.is_integer():
                 learned = self._calibrator.publish(now)
                 self._model = self._model.with_parts(**learned)
@@ -179,12 +172,8 @@ class _Study:
         return False
 
     def cases(self, issued: dict[int, pa.Table]) -> Iterator[Case]:
-        """Against those that may have an untold episode. Neighbours share one, and its lessons."""
-        accused = {}
-        for address, own in issued.items():
-            clean, alerts = confirmed(own, self._look.until), self.suspects[address].values()
-            if not all(self._is_old(each, own, clean[:, 0]) for each in alerts):
-                accused[address] = Accused(clean)
+        """Neighbours share one, and its lessons."""
+        accused = {each: Accused(confirmed(own, self._look.until)) for each, own in issued.items()}
         aircraft, copies = np.array(sorted(accused), np.int64), self._copies_of(accused)
         hears = np.zeros((len(aircraft), len(self._network)), bool)
         hears[aircraft.searchsorted(copies["head"] & 0xFFFFFF), copies["receiver"]] = True
@@ -200,7 +189,7 @@ class _Study:
             aircraft, hears = aircraft[count:], hears[count:]
 
     def prove(self, case: Case, issued: dict[int, pa.Table]) -> Result:
-        """The untold episodes. They come from the case alone, just as in a replay."""
+        """The episodes come from the case alone, just as in a replay."""
         own = self._input._replace(receptions=self._copies_of(case.accused))
         heard, doubted = hear(case, own, self._district), {}
         for aircraft, accused in case.accused.items():
@@ -213,21 +202,14 @@ class _Study:
             case = replace(case, accused=case.accused | doubted)
             heard |= hear(case.against(doubted), own, self._district)
         found = (
-            each.alert(*cause_of(each, issued[aircraft]), *ending_of(each, issued[aircraft]))
+            finding(each, issued[aircraft], self._look)
             for aircraft in heard
             for each in self._news(heard[aircraft], issued[aircraft])
         )
         return Result(frozenset(heard), tuple(found), case)
 
-    def _is_old(self, alert: IncidentChange, issued: pa.Table, clean_times: Array) -> bool:
-        """If it was cleared at the time, and not here, what seems more of it may be another."""
-        since, until = alert.spoofed_from or alert.time, self._ends.get(alert.incident, math.inf)
-        meanwhile = clean_times[(clean_times > since) & (clean_times < until)]
-        return clean_seconds(meanwhile) < CLEARING_S and was_told(alert, alert.time, issued)
-
     def _news(self, heard: Heard, issued: pa.Table) -> list[Episode]:
-        since = self._look.since + LEAD_S
-        return [each for each in heard.episodes if each.until >= since and is_news(each, issued)]
+        return [each for each in heard.episodes if is_news(each, issued, self._look)]
 
     def _copies_of(self, aircraft: Iterable[int]) -> Array:
         copies = self._input.receptions

@@ -5,14 +5,16 @@ import math
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from skywatch.base import edition
 from skywatch.base.jit import Array
 from skywatch.core.engine.judging.incidents import CLEARING_S, UNHEARD_S
-from skywatch.core.engine.outcome import IncidentChange
+from skywatch.core.engine.outcome import Found
 from skywatch.core.engine.sequencing.outvoting import CROWD
 from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.second_look.case import Ending, Episode, clean_seconds
+from skywatch.core.second_look.planning import LEAD_S, TAIL_S, Look
 
 _CONVICTED = (pc.field("verdict") == "suspect") & pc.field("incident").is_valid()
 _SPARSE = pc.bit_wise_and(pc.field("seq"), 15) == 0
@@ -24,32 +26,42 @@ def bearing_on(issued: pa.Table, until: float) -> pa.Table:
     return issued.drop_columns("receptions").filter(is_near | _SPARSE)
 
 
-def is_news(episode: Episode, issued: pa.Table) -> bool:
-    """Two feeders could make a backlog up, for a time when they know that nobody else heard."""
-    witnessed = episode.most_copies >= CROWD and len(issued) > 0
-    told = was_told(episode.last_alert, episode.until, issued) or _was_told_late(episode, issued)
-    return witnessed and not told and not _is_misdated(episode, issued)
+def is_news(episode: Episode, issued: pa.Table, look: Look) -> bool:
+    """What was over in the look's lead can only tell more of an incident.
+
+    Two feeders could make a backlog up, for a time when they know that nobody else heard.
+    """
+    if told := _told_as(episode, issued):
+        is_wanted = len(told) == 1 and edition.in_force >= 4
+    else:
+        is_wanted = episode.until >= look.since + LEAD_S and len(issued) > 0
+    return is_wanted and episode.most_copies >= CROWD and not _is_misdated(episode, issued)
 
 
-def _was_told_late(episode: Episode, issued: pa.Table) -> bool:
-    """Whether its messages were convicted as they arrived, so that their incident has that time."""
-    own = pc.field("frame").isin(pa.array(episode.frames)) & (pc.field("time") > episode.until)
-    return len(issued.filter(_CONVICTED & own & (pc.field("time_basis") == "arrived"))) > 0
+def finding(episode: Episode, issued: pa.Table, look: Look) -> Found:
+    """With what the issued verdicts add."""
+    found = episode.alert(*cause_of(episode, issued))
+    if edition.in_force < 4:  # whose scorers would take any closing for the open incident's
+        return found
+    ending, clean_s, reach = _ending_of(episode, issued)
+    told_as = next(iter(_told_as(episode, issued)), None)
+    found = replace(found, told_as=told_as, is_cut=episode.until >= look.until - TAIL_S)
+    return replace(found, ending=ending, clean_s=clean_s, reach=reach)
+
+
+def _told_as(episode: Episode, issued: pa.Table) -> list[str]:
+    """The incidents of its messages, which may have been convicted long after their time."""
+    return list(issued.filter(_CONVICTED & _is_of(episode))["incident"].unique().to_pylist())
+
+
+def _is_of(episode: Episode) -> pc.Expression:
+    return pc.field("frame").isin(pa.array(episode.frames))
 
 
 def _is_misdated(episode: Episode, issued: pa.Table) -> bool:
     """Whether its very bytes were clean at a later time. No spoofer can foresee those."""
     same = (pc.field("frame") == episode.frame) & (pc.field("time") > episode.until)
     return len(issued.filter(same & (pc.field("verdict") == "clean"))) > 0
-
-
-def was_told(alert: IncidentChange, until: float, issued: pa.Table) -> bool:
-    """Whether an incident was given this spoof at the time.
-
-    Other verdicts may name an incident that a look has opened for quite another time.
-    """
-    times = issued.filter(_CONVICTED)["time"].to_numpy()
-    return bool(((times >= (alert.spoofed_from or alert.time)) & (times <= until)).any())
 
 
 def confirmed(issued: pa.Table, until: float) -> Array:
@@ -59,24 +71,23 @@ def confirmed(issued: pa.Table, until: float) -> Array:
     return np.column_stack([clean["time"].to_numpy(), clean["resolution_km"].to_numpy()])
 
 
-def ending_of(episode: Episode, issued: pa.Table) -> tuple[Ending | None, float]:
+def _ending_of(episode: Episode, issued: pa.Table) -> tuple[Ending | None, float, float]:
     """How its incident would have closed by now, going by the look's verdicts and the issued.
 
-    If it would not have, this also gives the clean time that it would have counted.
+    This also gives the clean time that it would have counted, and the finding's `reach`.
     """
-    if edition.in_force < 4:  # whose scorers would take that closing for the open incident's
-        return None, 0.0
     later = issued.filter(pc.field("seq").is_valid() & (pc.field("time") > episode.until))
+    later = later.filter(~_is_of(episode))
     times, is_suspect = later["time"].to_numpy(), pc.equal(later["verdict"], "suspect").to_numpy()
     resumed = times[is_suspect].min(initial=episode.next_since)
     is_fine = later["resolution_km"].to_numpy() <= (episode.last_alert.offset_km or 0.0)
     clean = np.union1d(episode.clean_times, times[is_fine])
     if (clean_s := clean_seconds(clean[clean < resumed])) >= CLEARING_S:
-        return "cleared", 0.0
+        return "cleared", CLEARING_S, episode.until
     heard = np.union1d([episode.until, *episode.clean_times], times[times <= resumed])
     if (np.diff(heard) > UNHEARD_S).any():
-        return "unheard", 0.0
-    return None, clean_s if resumed == math.inf else 0.0
+        return "unheard", 0.0, episode.until
+    return (None, clean_s, episode.until) if resumed == math.inf else (None, 0.0, float(resumed))
 
 
 def cause_of(episode: Episode, issued: pa.Table) -> tuple[str, float]:

@@ -59,5 +59,5 @@ async def is_found_again(history: History, finding: Finding) -> bool:
     district, alert = District(start, case.network), finding.alert
     ordered = district.own(Batch(in_order_of_sending(copies), listened.spans()))
     episodes = hear(case.against([aircraft]), ordered, district)[aircraft].episodes
-    given = alert.verdict_id, alert.time, alert.ending, alert.clean_s  # by the issued verdicts
-    return any(each.alert(*given) == alert for each in episodes)
+    bare = replace(alert, ending=None, clean_s=0.0, reach=0.0, is_cut=False)  # see `telling`
+    return any(each.alert(alert.verdict_id, alert.time) == bare for each in episodes)

@@ -61,7 +61,7 @@ class Audiences:
     def _take(self, outcome: Outcome, routes: Routes) -> None:
         self.include(audiences_of(outcome, routes))
         for change in outcome.incidents:
-            if change.state == "closed":
+            if change.state == "closed" or change.ending:
                 self._open.pop(change.incident, None)
 
 

@@ -30,6 +30,7 @@ REMEMBER_MEMBERS_S = 1800.0
 LATELY_S = 15.0
 """An aircraft's older spells still count for this long after their end, so as to find an event."""
 _THIN_S = 10
+_TIMES = "issued", "spoofed_from", "spoofed_until"
 _MOST_EVENTS = 4  # in which one aircraft still counts: the latest that struck it
 
 
@@ -145,7 +146,10 @@ class Dispatcher(msgspec.Struct):
         """Each must be applied before the next is asked for."""
         for change in outcome.incidents:
             is_new = change.incident not in self.open
-            if change.incident not in self.closed and is_new == (change.state == "opened"):
+            if change.state == "widened" and not is_new:
+                times = {name: getattr(change, name) for name in _TIMES}
+                yield replace(self.open[change.incident].latest, state="updated", **times)
+            elif change.incident not in self.closed and is_new == (change.state == "opened"):
                 renewed = None if is_new else self.open[change.incident].latest.renewed
                 renewed = max(filter(None, (renewed, change.renewed)), default=None)
                 yield replace(Alert.of(change, None), renewed=renewed)

@@ -34,6 +34,7 @@ class Judged(NamedTuple):
     incident: int
     time: float
     time_basis: int
+    waited_s: int
     verdict: int
     witnesses: int
     revision: int

@@ -17,7 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from skywatch.base.jit import Array
-from skywatch.core.engine.outcome import Outcome, TimeBasis, Verdict, incident_id
+from skywatch.core.engine.outcome import LONG_WAIT, Outcome, TimeBasis, Verdict, incident_id
 from skywatch.core.engine.tracking import no_fix
 from skywatch.formats.alerts import Alert
 from skywatch.formats.reports import Place
@@ -107,7 +107,7 @@ class Spells:
         """Returns the spell that the alert tells of."""
         address, name = int(alert.aircraft, 16), alert.incident
         known = self._touch(address).pasts.get(name, Past()).spells
-        if alert.state == "closed" and not known:
+        if alert.state in ("closed", "widened") and not known:
             return None  # its spell ended so long ago that it has been forgotten
         known_from = math.inf if not known else known[0].since * (len(known) < pasts.MOST_SPELLS)
         first, *rest = evidence.of_alert(alert, operators, known_from)
@@ -115,7 +115,8 @@ class Spells:
             first = replace(first, since=(since := round(first.since - 0.001, 3)), named_at=since)
         for new in self._merge(address, name, first, *rest):
             new.learned = alert.issued * (alert.issued > alert.last_suspect + QUIET_S)
-        if (each := self._at(address, name, alert.last_suspect)) and alert.state != "closed":
+        each = self._at(address, name, alert.last_suspect)
+        if each and alert.state in ("opened", "updated"):
             each.heard = alert.heard_lat, alert.heard_lon
             each.take_alert(alert)
         return each
@@ -273,9 +274,11 @@ class Spells:
         address, is_suspect = row.head & 0xFFFFFF, row.verdict == Verdict.SUSPECT
         name, aircraft = incident_id(address, row.incident), self._aircraft.get(address)
         is_undated = row.late and row.time_basis == TimeBasis.ARRIVED
+        is_undated |= is_suspect and row.waited_s == LONG_WAIT
         if not (aircraft and (newest := aircraft.at(name))) or is_undated:
             return
         if is_suspect:
+            row = row._replace(time=row.time - row.waited_s)
             usual = aircraft.witnesses or row.witnesses
             aircraft.witnesses = usual + (row.witnesses - usual) / _AVERAGED
             if not (row.late or math.isnan(row.true_lat)):

@@ -420,6 +420,11 @@ class AlertTables(CheckedTables):
         added = operators - known.operators if known else operators
         spanned = added if known and is_same_span else operators
         self._add_span("spell", name, spanned, spell.since, spell.until)
+        if spell.incident and spanned:  # a second look may have found it to have begun earlier
+            query = "SELECT * FROM spans# WHERE name = ? AND since > ?"
+            for _, operator, *_, until in [*self._search(query, (spell.incident, spell.since))]:
+                until = until if until < math.inf else None
+                self._add_span("incident", spell.incident, [operator], spell.since, until)
         if spell.incident and spell.area_event:  # it may have closed before its event was known
             self._insert("labels#", spell.area_event, spell.incident)
         is_same_event = known and known.area_event == spell.area_event

@@ -21,6 +21,7 @@ from skywatch.base.packing import pack, unpack
 from skywatch.cluster.logs import Shard
 from skywatch.core.engine.backlogs import Missed
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.judging.arrears import NEAR_KM
 from skywatch.core.model.model import ENGINE_VERSION
 from skywatch.core.model.sites import Sites
 from skywatch.formats.tick import Consumed, Progress, Report
@@ -56,14 +57,14 @@ async def hand_in(bus: Bus, shard: Shard, report: Report | None) -> Owed:
 
 
 def unlooked(engine: Engine, now: float, sites: Sites) -> bytes:
-    """The runs of the squares within reach of the late hearers whose looks are overdue."""
-    owed = engine.owed_looks()
-    rows = np.unique(owed["receiver"][owed["at"] < now - OVERDUE_S])
-    if edition.in_force < 4 or not len(rows):
+    """The runs of the squares where an aircraft may have been whose look is overdue."""
+    owed = (owed := engine.owed_looks())[owed["at"] < now - OVERDUE_S]
+    if edition.in_force < 4 or not len(owed):
         return b""
-    places = sites.places.take(rows, mode="clip")
-    late = squares.squares_at(places["lat"], places["lon"])
-    return squares.as_runs(squares.within(late, REACH_KM))
+    is_placed = np.isfinite(owed["lat"])
+    places = owed[is_placed], sites.places.take(owed["receiver"][~is_placed], mode="clip")
+    near, heard = (squares.squares_at(each["lat"], each["lon"]) for each in places)
+    return squares.as_runs(squares.within(near, NEAR_KM) | squares.within(heard, REACH_KM))
 
 
 def missed(engine: Engine, now: float, earlier: Missed | None) -> Missed | None:

@@ -6,6 +6,9 @@
 | is owed | they have stopped coming, and the aircraft had neither fine verdicts nor a crowd |
 | is done with | looks have covered it, or it was sent two days ago, and is then *missed* |
 
+A *doubt* is a claim that does not follow on from the others. With none, only a smooth drag can hide
+between two checked messages, and that takes some time to go anywhere.
+
 A copy from a time for which its receiver's copies had all been delivered is a second one, and no
 news. One stalled feed is no worse than one missing receiver, so it costs no look. Nor do many,
 while a *crowd* of others was prompt: if those gave no fine verdict, more copies would give none.
@@ -25,21 +28,24 @@ from skywatch.core.engine.judging.listening import Span
 from skywatch.core.engine.judging.records import Aircraft, Arrears, Sky
 from skywatch.core.engine.sequencing.history import chains
 from skywatch.core.engine.sequencing.history.pages import Entry
-from skywatch.core.engine.sequencing.records import NONE, Message
+from skywatch.core.engine.sequencing.records import NONE, UNKNOWN_AGE_S, Message
 from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.records import BACKLOG, CLOCKED, EXCESS, HEARSAY
+from skywatch.core.physics import FASTEST_M_S
 
 OLDEST_S: Final = 2 * 86_400.0
 """No look is owed for what was sent longer ago, and no finding is taken."""
+
+NEAR_KM: Final = 100.0
 
 _MISSED_AT_ONCE_S: Final = 3600.0
 _QUIET_S: Final = 4.0  # after the last late copy; by then its neighbours have their verdicts
 _GATHERS_S: Final = 30.0  # at most, since a choked feed never stops being late
 _AWAITS_OTHERS_S: Final = 10.0  # at most, so that one look serves all the aircraft of a stall
 _UNDATED_AGE_S: Final = 120.0  # as far back as a copy that nothing dates is looked for
-_FINE_KM: Final = 2.0
+_LEAP: Final = GLITCH_S, 2.0  # the seconds and kilometres that are worth a look after a doubt
+_DRAG: Final = 10.0, 4.0  # and with none
 _CROWD: Final = 12  # prompt witnesses with counters
-_FIRST_SEQS: Final = 3  # the messages of one `GLITCH_S`
 
 
 @kernel
@@ -96,6 +102,19 @@ def _note_ends(arrears: Arrears, receiver: int, since: float, until: float) -> t
 
 
 @inner
+def note_numbered(aircraft: Aircraft, message: Message, now: float) -> None:
+    """Before it becomes its aircraft's last."""
+    if 0 < aircraft.last_generation != message.generation or message.spread_s >= UNKNOWN_AGE_S:
+        doubt(aircraft.arrears, message, now)
+
+
+@inner
+def doubt(arrears: Arrears, message: Message, now: float) -> None:
+    sent = message.claim.time - _UNDATED_AGE_S * (message.spread_s >= UNKNOWN_AGE_S)
+    arrears.doubted, arrears.earliest = now, min(arrears.earliest or math.inf, sent)
+
+
+@inner
 def note_crowd(arrears: Arrears, message: Message, copies: Rows[Copy], clocks: Array) -> None:
     """Take in a message as it settles."""
     time, prompt, timed = message.claim.time, 0, 0
@@ -108,7 +127,7 @@ def note_crowd(arrears: Arrears, message: Message, copies: Rows[Copy], clocks: A
             arrears.had_timed_crowd = True
             break
     if (timed if arrears.had_timed_crowd else prompt) >= _CROWD:
-        if time > arrears.crowded_until + GLITCH_S and message.seq > _FIRST_SEQS:
+        if time > arrears.crowded_until + GLITCH_S:
             arrears.crowded_since = max(arrears.crowded_since, time)
         arrears.crowded_until = max(arrears.crowded_until, time)
 
@@ -146,29 +165,37 @@ def advance(sky: Sky, now: float, work: Work, missed: Array) -> tuple[float, flo
 @inner
 def _owe_unchecked(sky: Sky, aircraft: Aircraft, now: float, work: Work) -> None:
     """Of the gathered span, from the first gap between checked messages that could hide a spoof."""
-    arrears, since = aircraft.arrears, aircraft.arrears.since
-    if not (arrears.crowded_since or aircraft.late_verdicts):  # no copy is from before its crowd
-        since = max(since, arrears.crowded_until)
-    first = chains.read_numbered(sky.pages, aircraft, since, arrears.until, work)
-    for entry in work.entries[first:]:
+    arrears, until = aircraft.arrears, aircraft.arrears.until
+    entries = work.entries[chains.read_numbered(sky.pages, aircraft, arrears.since, until, work) :]
+    # Whatever its date, a copy is of some message that has been judged.
+    first = min(entries[0].time if len(entries) else math.inf, arrears.earliest or math.inf)
+    since = max(arrears.since, first)
+    least_s, fine_km = _LEAP if arrears.doubted > since - _DRAG[0] else _DRAG
+    for entry in entries:
         crowded = arrears.crowded_since <= entry.time <= arrears.crowded_until
-        if since < entry.time < arrears.until and (crowded or _is_fine(entry)):
-            _owe(aircraft, since, entry.time, now)
+        if since < entry.time < until and (crowded or _is_fine(entry, fine_km)):
+            _owe(aircraft, since, entry.time, least_s, now)
             since = entry.time
-    _owe(aircraft, since, arrears.until, now)
+    _owe(aircraft, since, until, least_s, now)
     arrears.began = 0.0
 
 
 @inner
-def _owe(aircraft: Aircraft, since: float, until: float, now: float) -> None:
-    arrears = aircraft.arrears
-    if until - since > GLITCH_S:
+def _owe(aircraft: Aircraft, since: float, until: float, least_s: float, now: float) -> None:
+    arrears, clean_at = aircraft.arrears, aircraft.incident.honest_until
+    if until - since > least_s:
         arrears.owed_since = arrears.owed_since if arrears.owed_at else since
         arrears.owed_until, arrears.owed_at = until, now
+        arrears.owed_came = min(arrears.grew + _QUIET_S, now)
+        flown_s = max(aircraft.last_time, until) - min(clean_at, arrears.owed_since)
+        is_near = flown_s * FASTEST_M_S < 1e3 * NEAR_KM and not aircraft.incident.began
+        arrears.lat, arrears.lon = aircraft.route.lat, aircraft.route.lon
+        if not is_near or arrears.doubted > min(clean_at, arrears.owed_since):
+            arrears.lat = math.nan
 
 
 @inner
-def _is_fine(entry: Entry) -> bool:
+def _is_fine(entry: Entry, fine_km: float) -> bool:
     if entry.decided and entry.standing >= chains.CLEAN:
-        return bool(chains.RESOLUTIONS_KM[entry.standing - chains.CLEAN] <= _FINE_KM)
+        return bool(chains.RESOLUTIONS_KM[entry.standing - chains.CLEAN] <= fine_km)
     return entry.decided

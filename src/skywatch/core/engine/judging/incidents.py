@@ -11,6 +11,7 @@
 | open   | 30 minutes unheard                                      | closed  |
 
 A second look's finding that is known to be over opens and closes at once, whatever else is open.
+While a look is owed that could widen an incident, it clears up to a minute later.
 While one is open, a verdict is clean only if it is fine enough: see `clearing`.
 """
 
@@ -23,9 +24,9 @@ from skywatch.base.jit import Record, inner, kernel
 from skywatch.core.engine.judging.context import Change, ChangeRow, Output
 from skywatch.core.engine.judging.distances import surface_m
 from skywatch.core.engine.judging.reasons import confirms
-from skywatch.core.engine.judging.records import Aircraft, Incident
+from skywatch.core.engine.judging.records import Aircraft, Arrears, Incident
 from skywatch.core.engine.judging.timing.honest import LEAST_ERROR_M
-from skywatch.core.engine.outcome import Found, IncidentChange, Verdict, VerdictRow
+from skywatch.core.engine.outcome import LONG_WAIT, Found, IncidentChange, Verdict, VerdictRow
 
 UNHEARD_S = 1800.0
 LEAST_OFFSET_KM = 1e-3 * LEAST_ERROR_M
@@ -34,6 +35,7 @@ UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident, 
 LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
 
 _RETELL_S = 60.0
+_HIDES_S, _AWAITS_S = 5.0, 60.0  # of a spoof's end, for its closing to wait so long for a look
 _PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof is a new one
 _GROWTH, _GROWN_KM = 3.0, 10.0  # the second, so that a drag-off is not renewed at every stage
 _LARGER, _LARGER_KM = 1.25, 1.0
@@ -42,29 +44,48 @@ _NO_CHANGE = -1
 
 @inner
 def follow(
-    incident: Incident,
+    aircraft: Aircraft,
     verdict: VerdictRow,
+    sent: float,
     offset_km: float,
     reason: int,
     issued: float,
     out: Output,
 ) -> None:
-    """Take in a verdict, and name the incident in it."""
-    change, current = _NO_CHANGE, not verdict.revision and not verdict.late
+    """Take in a verdict, and name the incident in it. Its `time` may be long after `sent`."""
+    incident, change = aircraft.incident, _NO_CHANGE
+    current, offset_km = not (verdict.revision or verdict.late), max(offset_km, LEAST_OFFSET_KM)
     if verdict.verdict == Verdict.SUSPECT.value:
         covered = incident.covers_from <= verdict.time <= incident.closed
         if incident.began or current or not covered:
-            change = _suspect(incident, verdict, max(offset_km, LEAST_OFFSET_KM), reason, issued)
+            change = _suspect(incident, verdict, sent, offset_km, reason, issued)
     elif verdict.verdict == Verdict.CLEAN.value and current and not incident.began:
         incident.honest_until = verdict.time
     elif verdict.verdict == Verdict.CLEAN.value and current:
         _count_clean(incident, verdict.time)
-        if incident.clean_s >= CLEARING_S:
+        if incident.clean_s >= CLEARING_S and not _may_widen(incident, aircraft.arrears):
             change = Change.CLOSED.value
     verdict.incident, verdict.confirmed = incident.began, incident.confirmed
     if change != _NO_CHANGE:
         entry = _announce(incident, change, verdict.time, issued, out)
         entry.verdict, entry.reason = verdict, reason
+        entry.verdict.callsign = verdict.callsign or aircraft.callsign  # a revision's is old
+
+
+@inner
+def _may_widen(incident: Incident, arrears: Arrears) -> bool:
+    """Whether a look is awaited for the unchecked time before the spoof, or for that after it."""
+    before_s = _unlooked_s(arrears, incident.honest_until, incident.spoofed_from)
+    after_s = _unlooked_s(arrears, incident.spoofed_until, incident.clean_from)
+    return max(before_s, after_s) > _HIDES_S and incident.clean_s < CLEARING_S + _AWAITS_S
+
+
+@inner
+def _unlooked_s(arrears: Arrears, since: float, until: float) -> float:
+    """How much of this time is owed a look, or is gathering for one."""
+    owed_s = min(until, arrears.owed_until) - max(since, arrears.owed_since)
+    gathering_s = min(until, arrears.until) - max(since, arrears.since)
+    return float(max(owed_s * (arrears.owed_at > 0), gathering_s * (arrears.began > 0)))
 
 
 @inner
@@ -78,14 +99,21 @@ def _count_clean(incident: Incident, time: float) -> None:
 
 @inner
 def _suspect(
-    incident: Incident, verdict: VerdictRow, offset_km: float, reason: int, issued: float
+    incident: Incident,
+    verdict: VerdictRow,
+    sent: float,
+    offset_km: float,
+    reason: int,
+    issued: float,
 ) -> int:
     """Open the incident or bring it up to date. Returns the change to tell of, if any."""
     radius_km = math.inf if math.isnan(verdict.true_radius_km) else verdict.true_radius_km
     decoded, time = not math.isnan(verdict.lat), verdict.time
+    if incident.began and verdict.waited_s == LONG_WAIT and sent == time:  # nothing dates it
+        sent = incident.spoofed_until
     if not incident.began:
-        recent = time - UNSEEN_S < incident.onset < time
-        _open(incident, incident.onset if recent else time, time, issued)
+        recent = sent - UNSEEN_S < incident.onset < sent
+        _open(incident, incident.onset if recent else sent, sent, issued)
         incident.largest_offset_km = offset_km
         incident.renewed, incident.level_km, incident.at_level = 0.0, offset_km, time
         incident.confirmed, change = confirms(reason), Change.OPENED.value
@@ -97,7 +125,7 @@ def _suspect(
         return _NO_CHANGE  # a later message has already been told of
     else:
         sharper = 3.0 * radius_km < incident.told_radius_km or decoded > incident.told_claim
-        renewed = _renew(incident, time, offset_km, issued)
+        renewed = _renew(incident, sent, offset_km, issued)
         told_km = incident.largest_offset_km
         larger = offset_km > max(_LARGER * told_km, told_km + _LARGER_KM)
         due = renewed or sharper or larger or time > incident.told + _RETELL_S
@@ -106,7 +134,7 @@ def _suspect(
         incident.told, incident.told_radius_km, incident.told_claim = time, radius_km, decoded
         incident.largest_offset_km = max(incident.largest_offset_km, offset_km)
     incident.offset_km, incident.reason = offset_km, reason
-    incident.spoofed_until = max(incident.spoofed_until, time)
+    incident.spoofed_until = max(incident.spoofed_until, sent)
     if change == Change.OPENED.value or time >= incident.clean_from or not incident.clean_at:
         incident.paused = False
         interrupt(incident)
@@ -176,17 +204,27 @@ def _open_found(incident: Incident, since: float, until: float, issued: float) -
 
 
 def widen(incident: Record, since: float, until: float) -> None:
-    """Take such a spoof into the open incident. Its next alert tells of that."""
+    """Take such a spoof into the open incident."""
     if until > max(incident["spoofed_until"], incident["clean_from"]):
         incident["clean_s"] = incident["clean_at"] = 0.0
     incident["spoofed_from"] = min(incident["spoofed_from"], since)
     incident["spoofed_until"] = max(incident["spoofed_until"], until)
 
 
+def close(incident: Record, found: IncidentChange) -> IncidentChange:
+    """A second look has seen the open incident end. Returns its finding with what else is known."""
+    known = {name: float(incident[name]) or None for name in ("spoofed_from", "spoofed_until")}
+    known["largest_offset_km"] = round(float(incident["largest_offset_km"]), 1)
+    incident["began"], incident["closed"] = 0, incident["spoofed_until"] + CLEARING_S
+    confidence = "confirmed" if incident["confirmed"] else "unconfirmed"
+    return replace(found, confidence=confidence, **known)
+
+
 @inner
 def recall_suspect(incident: Record, verdict: Record) -> None:
     """And one of its verdicts, which may show that the offset has shrunk since the last alert."""
-    incident.spoofed_until = max(incident.spoofed_until, verdict.time)
+    if verdict.waited_s < LONG_WAIT:
+        incident.spoofed_until = max(incident.spoofed_until, verdict.time - verdict.waited_s)
     if not math.isnan(verdict.lat + verdict.true_lat):
         true = to_point(float(verdict.true_lat), float(verdict.true_lon), 0.0)
         apart_km = 1e-3 * surface_m(to_point(verdict.lat, verdict.lon, 0.0), true)

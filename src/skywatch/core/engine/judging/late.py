@@ -6,7 +6,7 @@ It weighs no evidence, and so opens no incident. That is for a second look: see 
 import math
 
 from skywatch.base.jit import inner
-from skywatch.core.engine.judging import verdicts
+from skywatch.core.engine.judging import arrears, verdicts
 from skywatch.core.engine.judging.context import Output, Tick, Work
 from skywatch.core.engine.judging.records import Aircraft, Sky
 from skywatch.core.engine.outcome import UNTOLD, Verdict
@@ -41,6 +41,8 @@ def issue_late(
         aircraft.told_at = tick.now
     if gap.on_path and not (outvoted or message.timed):
         claim.time = gap.time
+    if gap.beside == NONE:
+        arrears.doubt(aircraft.arrears, message, tick.now)
 
     verdict = verdicts.begin(message, sky.copies, kind, resolution_km, out)
     aircraft.late_verdicts += 1

@@ -9,9 +9,9 @@ from skywatch.core.engine.copies import UNNAMED, Copy
 from skywatch.core.engine.judging import incidents
 from skywatch.core.engine.judging.context import Output
 from skywatch.core.engine.judging.records import Aircraft
-from skywatch.core.engine.outcome import TimeBasis, Verdict, VerdictRow
+from skywatch.core.engine.outcome import LONG_WAIT, TimeBasis, Verdict, VerdictRow
 from skywatch.core.engine.sequencing.position import cpr
-from skywatch.core.engine.sequencing.records import MAX_COPIES, NONE, Message, Route
+from skywatch.core.engine.sequencing.records import MAX_COPIES, NONE, UNKNOWN_AGE_S, Message, Route
 from skywatch.core.intake.records import HEARSAY
 from skywatch.core.physics import FASTEST_M_S
 
@@ -31,6 +31,8 @@ def begin(
     counts.verdicts += 1
     verdict.time = min(message.claim.time if message.timed else math.inf, message.first_seen)
     verdict.time_basis = TimeBasis.SENT.value if message.timed else TimeBasis.ARRIVED.value
+    waited_s = verdict.time - message.claim.time if message.spread_s < UNKNOWN_AGE_S else LONG_WAIT
+    verdict.waited_s = int(min(max(waited_s, 0.0), LONG_WAIT))
     verdict.lat, verdict.lon = message.claim.lat, message.claim.lon
     verdict.head, verdict.body = message.head, message.body
     verdict.verdict, verdict.resolution_km, verdict.revision = kind, resolution_km, message.judged
@@ -83,12 +85,14 @@ def keep_route(
 ) -> None:
     """For its `lost`. Who was following a suspect where it really is must hear of that too.
 
-    So that place is kept through verdicts that decide nothing, as a fading aircraft's last do.
+    So that place is kept through verdicts that decide nothing, as a fading aircraft's last do,
+    until they have been told.
     """
     route = aircraft.route
     route.lat, route.lon = claim
     aircraft.last_callsign = verdict.callsign
-    if verdict.verdict != Verdict.INSUFFICIENT_COVERAGE.value or not aircraft.incident.began:
+    is_followed = aircraft.incident.began != 0 and not aircraft.lost
+    if verdict.verdict != Verdict.INSUFFICIENT_COVERAGE.value or not is_followed:
         route.true_lat, route.true_lon = true
 
 
@@ -128,7 +132,7 @@ def finish(
     waited_s = math.floor(max(verdict.time - message.claim.time, 0.0))  # if `time` is an arrival
     verdict.true_radius_km += 1e-3 * FASTEST_M_S * waited_s
     message.judged, message.verdict, message.count_judged = True, verdict.verdict, message.count
-    incidents.follow(aircraft.incident, verdict, offset_km, reason, issued, out)
+    incidents.follow(aircraft, verdict, verdict.time - waited_s, offset_km, reason, issued, out)
 
 
 @inner
