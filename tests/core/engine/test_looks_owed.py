@@ -84,6 +84,12 @@ def test_an_overdue_look_holds_up_only_its_aircrafts_own_place_if_that_is_sure(c
     assert [*runs.searchsorted([here, near], "right") % 2] == [1, reaches]
 
 
+def test_a_backlog_longer_than_the_history_that_is_read_is_owed_from_its_start():
+    stage = hold(Stage().fly(0, 40), 40, 2600, 2610, lambda t: cruise(t / 20), by=range(3))
+    stage.model.clocks["island"] = 0
+    assert owed(stage)[0] == pytest.approx(40, abs=1)
+
+
 def crowd_without_clocks():
     """Sixteen receivers, on which no verdict is fine."""
     stage = Stage(16)

@@ -131,10 +131,10 @@ def _judge_if_next(
         return wait_until
     aircraft.corroborated |= message.corroborated
     verdict, entry = out.verdicts[row], work.entries[0]
+    arrears.note_numbered(aircraft, message, tick.now)
     chains.remember(sky, aircraft, chains.NUMBERED, verdict, message.claim.time, tick.now, entry)
     outvoting.note_numbered(aircraft, tracks, message, tick.now)
     ordering.note_numbered(aircraft)
-    arrears.note_numbered(aircraft, message, tick.now)
     _note_last(aircraft, message, tick.issued)
     precedence.note_last_copies(aircraft, message, sky.copies)
     return 0.0

@@ -31,6 +31,7 @@ from skywatch.core.second_look.reordering import extent
 from skywatch.core.second_look.telling import bearing_on
 from skywatch.formats.tick import Consumed, Finding, Report
 from skywatch.history.archive.catalogue import Catalogue, Segment
+from skywatch.history.archive.opening import THREADS
 from skywatch.history.archive.past import History
 from skywatch.history.archive.tables.verdicts import ticks_table
 from skywatch.history.archive.trimming import shards_of
@@ -41,6 +42,7 @@ from skywatch.storage.log import Trimmed
 WORTH_SHARING: Final = 500
 """Aircraft. To judge so many takes about as long as to read a very large network's record."""
 _ASK_EVERY_S: Final = 1.0
+_THREADS: Final = min(THREADS, 3)  # with one, a large network is read only as fast as it is heard
 _OLD_S: Final = 1800.0
 _OVERDUE, _MISSED = "overdue looks", "missed looks"
 _ATTEMPTS: Final = 5  # to hand a report in, which outlasts a change of writer
@@ -179,7 +181,7 @@ class _Logged:
         self._node, self._look, self._start = node, look, start
         self._aircraft, self._extents = aircraft, extents
         self._history = History(node.config, node.store, node.registry)  # caches end with the look
-        self._history.archive.open_segments = 1
+        self._history.archive.open_segments, self._history.archive.threads = 1, _THREADS
         self.entries: dict[int, tuple[int, int]] = {}  # by ingest node: the first and the last
 
     async def locate(self, owing: dict[Shard, Owed]) -> None:

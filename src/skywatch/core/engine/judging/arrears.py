@@ -103,7 +103,9 @@ def _note_ends(arrears: Arrears, receiver: int, since: float, until: float) -> t
 
 @inner
 def note_numbered(aircraft: Aircraft, message: Message, now: float) -> None:
-    """Before it becomes its aircraft's last."""
+    """Before it is remembered."""
+    if not aircraft.last_judged:
+        aircraft.arrears.earliest = message.claim.time
     if 0 < aircraft.last_generation != message.generation or message.spread_s >= UNKNOWN_AGE_S:
         doubt(aircraft.arrears, message, now)
 
@@ -111,7 +113,7 @@ def note_numbered(aircraft: Aircraft, message: Message, now: float) -> None:
 @inner
 def doubt(arrears: Arrears, message: Message, now: float) -> None:
     sent = message.claim.time - _UNDATED_AGE_S * (message.spread_s >= UNKNOWN_AGE_S)
-    arrears.doubted, arrears.earliest = now, min(arrears.earliest or math.inf, sent)
+    arrears.doubted, arrears.earliest = now, min(arrears.earliest, sent)
 
 
 @inner
@@ -168,8 +170,7 @@ def _owe_unchecked(sky: Sky, aircraft: Aircraft, now: float, work: Work) -> None
     arrears, until = aircraft.arrears, aircraft.arrears.until
     entries = work.entries[chains.read_numbered(sky.pages, aircraft, arrears.since, until, work) :]
     # Whatever its date, a copy is of some message that has been judged.
-    first = min(entries[0].time if len(entries) else math.inf, arrears.earliest or math.inf)
-    since = max(arrears.since, first)
+    since = max(arrears.since, min(arrears.earliest, entries[0].time if len(entries) else 0.0))
     least_s, fine_km = _LEAP if arrears.doubted > since - _DRAG[0] else _DRAG
     for entry in entries:
         crowded = arrears.crowded_since <= entry.time <= arrears.crowded_until
