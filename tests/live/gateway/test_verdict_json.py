@@ -122,7 +122,7 @@ def test_operators_share_a_verdict_and_each_is_shown_it_under_its_own_limit():
 
 def test_the_last_release_and_this_one_can_read_each_others_verdict_rows():
     """Gateways take rows as bytes, from writers that may have the other release."""
-    kept = [name for name in VERDICT.names if name not in FROM_EDITION_3]
+    kept = [name for name in VERDICT.names if name not in (*FROM_EDITION_3, "waited_s")]
     released = np.dtype([(name, VERDICT[name]) for name in kept], align=True)
     assert released.itemsize == VERDICT.itemsize == 104
     assert all(released.fields[name] == VERDICT.fields[name] for name in kept)
