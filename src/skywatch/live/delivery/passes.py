@@ -2,13 +2,14 @@
 
 A flight counts each time that it enters a cell, and anew each hour, so that counts can be added.
 They have a ledger of their own, with two entries a minute. A change of dispatcher loses up to a
-minute, since the new one counts no aircraft in a cell where the old one may have counted it.
+minute of spared flights, since the new one counts none where the old one may have counted it.
 Each day's total goes to a second ledger, which is never trimmed.
 """
 
 import asyncio
 import contextlib
 from collections import deque
+from collections.abc import Iterable
 from typing import Final, TypeAlias
 
 import numpy as np
@@ -30,6 +31,7 @@ from skywatch.formats.reports import (
     time_of_passes,
     total,
 )
+from skywatch.formats.spells import Spell
 from skywatch.storage.log import Conflict, Ledger, Store, Trimmed
 from skywatch.storage.log.search import bisect_log
 
@@ -40,6 +42,7 @@ KEPT_ENTRIES: Final = 31 * 24 * HOUR_S // ENTRY_S
 
 _CENSUSES = 3  # an aircraft is looked at in one of this many, in which it flies under 4 km
 _TRIM_ENTRIES = 1000
+_UNSAVED_S = 20.0  # a step is due every 15 s, and a full entry is sent a moment after it
 
 _LOOK_S = 300.0  # for a day that has ended
 _PIECE_ENTRIES = 120
@@ -49,10 +52,15 @@ _Row: TypeAlias = tuple[int, int, bool, bool]  # a cell, a band or 0, and what t
 
 
 class PassCounter:
-    def __init__(self, inherited_until: float = 0.0) -> None:
-        """An earlier dispatcher may have counted the ticks that were issued until then."""
+    def __init__(self, inherited_until: float = 0.0, spells: Iterable[Spell] = ()) -> None:
+        """An earlier dispatcher, which saved these, may have counted the ticks issued until then.
+
+        A spell whose count it may not have saved counts again, or the map could read as clear.
+        """
         self._inherited_until = inherited_until
-        self._inherited = set[int]()  # affected aircraft of those ticks that are not yet placed
+        saved_until = (inherited_until - _UNSAVED_S) // ENTRY_S * ENTRY_S
+        newest = {int(e.aircraft, 16): e.since for e in sorted(spells, key=lambda e: e.since)}
+        self._inherited = {address for address, since in newest.items() if since < saved_until}
         self._affected = np.zeros(0, int)
         self._began = 0.0  # of this entry
         self._within: dict[int, tuple[int, bool]] = {}  # by aircraft: its cell, and if affected
@@ -63,9 +71,6 @@ class PassCounter:
         fixed = outcome.fixed
         if outcome.issued <= self._inherited_until:
             self._enter_fixed(fixed)
-            self._inherited.update(outcome.no_fix["aircraft"].tolist())
-            self._inherited.update(outcome.degraded["aircraft"].tolist())
-            self._inherited.update((outcome.verdicts["head"] & 0xFFFFFF).tolist())
         elif len(fixed):
             due = fixed[(fixed["aircraft"] + int(outcome.issued / CENSUS_S)) % _CENSUSES == 0]
             due = due[~np.isin(due["aircraft"], self._affected)]  # degraded ones have a fix

@@ -55,6 +55,7 @@ class Followed:
     learned: float = 0.0  # when it was first heard of, if that was in a backlog
     course: tuple[float, float] = (math.nan, math.nan)  # degrees a second, as it was struck
     is_repeated: bool = False  # it has had such a spell before, and no event explained that
+    was_placed: bool = False  # on the map of interference
     promised: str | None = None  # the event that its alert named, which it is about to join
     alert: Alert | None = None  # the newest that found it suspect
     claims: Claims | None = None
@@ -162,17 +163,19 @@ class Spells:
         self._unsaved |= {key: self.followed[key] for key in keys if key in self.followed}
 
     def places(self, now: float) -> dict[int, Place]:
-        """Returns where the aircraft are that are affected now, as far as that is known."""
-        return {
-            int(spell.aircraft, 16): last
-            for each in self.followed.values()
-            if not (spell := each.spell).ending
-            and (last := spell.last)
-            and spell.last_seen > now - QUIET_S
-            and each.is_shown
-            and last.time > now - _FRESH_S
-            and (last.radius_km or 0.0) <= _VAGUEST_KM
-        }
+        """Returns where the aircraft are that are affected now, as far as that is known.
+
+        A spell that was over before it could be seen so is given once, at its last place.
+        """
+        places = {}
+        for each in self.followed.values():
+            spell, last = each.spell, each.spell.last or each.spell.struck
+            if not (last and each.is_shown and (last.radius_km or 0.0) <= _VAGUEST_KM):
+                continue
+            is_now = spell.last_seen > now - QUIET_S and last.time > now - _FRESH_S
+            if (is_now and not spell.ending) or not each.was_placed:
+                places[int(spell.aircraft, 16)], each.was_placed = last, True
+        return places
 
     def review(
         self, judged: float, spent_of: Callable[[Mapping[str, Spell], float], set[str]]

@@ -68,7 +68,7 @@ class Watcher:
     def __init__(self, start: bytes, submit: Submit) -> None:
         first, self._submit = unpack(FORMAT, start, Start), submit
         self._watching = Watching(first.state, first.judged, first.looked)
-        self._passes = PassCounter(first.counted)
+        self._passes = PassCounter(first.counted, first.state.spells.values())
         self._failures, self._owed = list[Job](), {Job.EVENTS}
         self._logged, self._looked = set[Job](), 0.0
 
