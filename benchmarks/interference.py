@@ -25,7 +25,7 @@ from skywatch.offline.results import write_results
 def measure(folder: Path, changes: tuple[str, ...], kind: str, seed: int) -> Findings:
     path = folder / f"{'-'.join([kind, *changes])}-{seed}.world"
     if not path.exists():
-        save(scored(drawn(kind, seed, changes)), path)
+        save(scored(drawn(kind, seed, changes), is_troubled=kind == "troubled"), path)
     world = load(path)
     with tempfile.TemporaryDirectory() as results:
         write_results(world.outcomes, Path(results), None)

@@ -17,22 +17,34 @@ from skywatch.core.model.model import Model
 from skywatch.core.model.sites import make_sites
 from skywatch.offline.pipeline import Pipeline
 from skywatch.testbed.simulator.chance import log_uniform
-from skywatch.testbed.simulator.scenario import SCENARIOS, Attack, Scenario, Source, Spoof, changed
-from skywatch.testbed.simulator.simulation import Simulation
+from skywatch.testbed.simulator.earth import apart_m, shifted
+from skywatch.testbed.simulator.scenario import (
+    EVERYDAY,
+    SCENARIOS,
+    Attack,
+    Scenario,
+    Source,
+    Spoof,
+    changed,
+)
+from skywatch.testbed.simulator.simulation import Second, Simulation
 from skywatch.testbed.simulator.sources import TrueSource
 from skywatch.testbed.simulator.spells import TrueSpell
 
 _INLAND = SCENARIOS["look-alikes"]
+_LONE_SPOOFS = tuple(each for each in EVERYDAY if each.kind != Spoof.AIRPORT)
 KINDS = {
     "inland": _INLAND,
     "coast": replace(_INLAND, receivers=30, coast_km=1200, aircraft=250),
     "look-alikes": _INLAND,
+    "troubled": replace(_INLAND, attacks=_LONE_SPOOFS, attacks_per_minute=2),
     "lasting": replace(_INLAND, receivers=60, aircraft=200, duration_s=1800),
     "lasting-coast": replace(_INLAND, receivers=30, coast_km=1200, aircraft=150, duration_s=1800),
 }
 """Inland there are one to three sources, and on a coast one, which may be out of earshot.
 
-A lasting world has one all-round jammer, near its middle, that stays on for half an hour."""
+A lasting world has one all-round jammer, near its middle, that stays on for half an hour.
+A troubled one has no source, but lone spoofs, trainers and silent regions: see `Troubled`."""
 
 SKY = np.dtype(
     [("time", "f8"), ("aircraft", "u4")] + [(n, "f4") for n in ("lat", "lon", "alt_m", "copies")]
@@ -40,6 +52,7 @@ SKY = np.dtype(
 """Where an aircraft was in one second, and the mean number of copies of the frames that it sent."""
 
 _APART_KM, _WITHIN_KM = 300.0, 600.0
+_TRAINERS, _SILENCE_EVERY_S, _SILENT_M = 10, 150.0, 600e3
 
 
 class World(NamedTuple):
@@ -48,6 +61,34 @@ class World(NamedTuple):
     spells: list[TrueSpell]
     sky: Array  # SKY, by aircraft and then by time
     outcomes: list[Outcome]  # with only those verdicts that name an incident
+
+
+class Troubled(Simulation):
+    """Trainers mask their own antennas in two practice areas, and regions' feeds fall silent."""
+
+    def __iter__(self) -> Iterator[Second]:
+        rng, flights = np.random.default_rng([self.scenario.seed, 98]), self._traffic.flights
+        sites = self.receivers["listed_lat"], self.receivers["listed_lon"]
+        trainers = rng.choice(np.flatnonzero(self._traffic.sound(0)), 2 * _TRAINERS, replace=False)
+        areas = rng.integers(len(self.receivers), size=2).repeat(_TRAINERS)
+        at = shifted(*(each[areas] for each in sites), *rng.uniform(-30e3, 30e3, (2, len(areas))))
+        for name, value in zip(("lat", "lon", "to_lat", "to_lon"), (*at, *at), strict=True):
+            flights[name][trainers] = value
+        flights["alt_m"][trainers] = flights["cruise_m"][trainers] = 4000.0
+        flights["hold_s"][trainers] = 1e9
+        next_s, silent_until = rng.uniform(20, 170, len(trainers)), np.zeros(len(self.receivers))
+        for now_s, second in enumerate(super().__iter__(), 1):
+            for row in np.flatnonzero(next_s < now_s + 1).tolist():
+                flight, effect = flights[trainers[row]], ("degraded", "no_fix")[row // _TRAINERS]
+                flight[f"{effect}_s"] = next_s[row]
+                flight[f"{effect}_end_s"] = next_s[row] + rng.uniform(4, 12)
+                next_s[row] += rng.uniform(60, 150)
+            if rng.random() < 1 / _SILENCE_EVERY_S:
+                middle = rng.integers(len(self.receivers))
+                is_near = apart_m(*(each[middle] for each in sites), *sites) < _SILENT_M
+                silent_until[is_near] = now_s + rng.uniform(5, 80)
+            is_fed = silent_until[second.frames["receiver"]] < now_s
+            yield second._replace(frames=second.frames[is_fed])
 
 
 def drawn(kind: str, seed: int, changes: tuple[str, ...] = ()) -> Scenario:
@@ -89,9 +130,9 @@ def _source(rng: np.random.Generator, place: complex, duration_s: int) -> Source
     )
 
 
-def scored(scenario: Scenario) -> World:
+def scored(scenario: Scenario, *, is_troubled: bool = False) -> World:
     """Runs what `score` runs, up to the dispatcher."""
-    simulation, skies = Simulation(scenario), []
+    simulation, skies = (Troubled if is_troubled else Simulation)(scenario), []
 
     def frames() -> Iterator[Array]:
         for second in simulation:

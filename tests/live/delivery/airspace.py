@@ -32,10 +32,12 @@ class Airspace(Desk):
         self.at = rng.uniform(-across_km / 2, across_km / 2, (count, 2)) @ [1, 1j]
         self.km_s = KM_S * np.exp(2j * np.pi * rng.random(count))
         self.stuck, self.immune, self.adsb_off = np.zeros((3, count), bool)
-        self.effects = np.full(count, "", object)
+        self.unheard, self._was_unheard = np.zeros((2, count), bool)
+        self.effects, self.altitude_m = np.full(count, "", object), np.full(count, 10_000.0)
+        self.shifts = np.zeros(count, complex)  # in km, of a spoof that is not to the airport
         self._rows, self._told = np.zeros(count, NO_FIX), np.zeros(count)
         self._rows["aircraft"], self._rows["witnesses"] = np.arange(1, count + 1), 4
-        self._rows["corroborated"], self._rows["altitude_m"] = True, 10_000
+        self._rows["corroborated"] = True
         self.run(10)
 
     def run(self, seconds):
@@ -47,14 +49,20 @@ class Airspace(Desk):
     def going_on(self):
         return [each for each in self.described() if each.state == "opened"]
 
+    def _suffered(self):
+        effects = np.where(self.adsb_off, "no_fix", np.where(self.stuck, self.effects, ""))
+        for disc in self.discs:
+            effects[(abs(self.at - disc.middle) < disc.radius_km) & ~self.immune] = disc.effect
+        return effects
+
     def _outcome(self):
         before, rows, now = self.effects, self._rows, self.now
-        self.effects = np.where(self.adsb_off, "no_fix", np.where(self.stuck, before, ""))
-        for disc in self.discs:
-            self.effects[(abs(self.at - disc.middle) < disc.radius_km) & ~self.immune] = disc.effect
+        self.effects = np.where(self.unheard, before, self._suffered())
+        rows["altitude_m"] = self.altitude_m
         lat, lon = degrees(self.at)
         new = (self.effects != before) & (self.effects != "")
         rows["since"][new], rows["lost_there"][new] = now - 1, now > BEGAN + STEP_S
+        rows["lost_there"][new & self._was_unheard], self._was_unheard = False, self.unheard.copy()
         placed = new & rows["lost_there"] | (self.effects == "degraded")
         rows["fix_time"][placed] = now - 1
         rows["route_lat"][placed], rows["route_lon"][placed] = lat[placed], lon[placed]
@@ -62,27 +70,36 @@ class Airspace(Desk):
         rows["adsb_off"], tables = self.adsb_off, {}
         for effect in "no_fix", "degraded":
             rows["regained"] = self.effects != effect
-            tables[effect] = rows[(self.effects == effect) | (before == effect)]
+            tables[effect] = rows[((self.effects == effect) | (before == effect)) & ~self.unheard]
         is_placed = np.isin(self.effects, ["", "degraded"])
         fixed, tracks = np.zeros(len(rows), FIXED), np.zeros(len(rows), TRACK_POINT)
         for table in fixed, tracks:
             table["aircraft"], table["lat"], table["lon"] = rows["aircraft"], lat, lon
-            table["altitude_m"] = 10_000
+            table["altitude_m"] = self.altitude_m
         fixed["heard_lat"], fixed["heard_lon"], fixed["clean"] = lat, lon, True
         tracks["time"], tracks["radius_m"] = now, 200
-        tables |= {"fixed": fixed[is_placed & (now % 5 == 0)], "tracks": tracks[~is_placed]}
+        tables["fixed"] = fixed[is_placed & (now % 5 == 0) & ~self.unheard]
+        tables["tracks"] = tracks[~is_placed & ~self.unheard]
         verdicts = np.zeros(len(rows), VERDICT)
         verdicts["head"], verdicts["incident"] = rows["aircraft"], rows["since"]
         verdicts["time"], verdicts["verdict"] = now, Verdict.SUSPECT
         verdicts["route_lat"], verdicts["route_lon"] = lat, lon
-        tables["verdicts"] = verdicts[self.effects == "spoofed"]
-        return replace(outcome(changes=self._changes(before, lat, lon), issued=now), **tables)
+        verdicts["true_lat"], verdicts["true_lon"], verdicts["true_radius_km"] = lat, lon, 3.0
+        claims = np.where(self.shifts != 0, degrees(self.at + self.shifts), np.c_[[*AIRPORT]])
+        verdicts["lat"], verdicts["lon"] = claims
+        tables["verdicts"] = verdicts[(self.effects == "spoofed") & ~self.unheard]
+        return replace(
+            outcome(changes=self._changes(before, lat, lon, claims), issued=now), **tables
+        )
 
-    def _changes(self, before, lat, lon):
+    def _changes(self, before, lat, lon, claims):
         was, is_spoofed = before == "spoofed", self.effects == "spoofed"
-        for row in np.flatnonzero((was != is_spoofed) | was & (self._told < self.now - 60)):
+        is_due = was & (self._told < self.now - 60) & ~self.unheard
+        for row in np.flatnonzero((was != is_spoofed) | is_due):
             state = "closed" if not is_spoofed[row] else "updated" if was[row] else "opened"
             self._told[row], since = self.now, float(self._rows["since"][row])
             here, times = (float(lat[row]), float(lon[row])), {"began": int(since)}
-            told = change(int(row) + 1, state, here, at=AIRPORT, issued=self.now, **times)
+            told = change(
+                int(row) + 1, state, here, at=claims[:, row].tolist(), issued=self.now, **times
+            )
             yield replace(told, spoofed_from=since, spoofed_until=self.now - 1)

@@ -127,9 +127,7 @@ def test_an_aircraft_that_is_struck_twice_is_counted_once():
 
 def two_that_meet(run, closed=()):
     """They begin together 640 km apart, and then the sky between them is struck too."""
-    run.at(
-        0, *ring(5, "opened", (50, 1), at=lambda _: (56.0, 3.0)), *ring(3, "opened", (50, 10), 10)
-    )
+    run.at(0, *ring(5, "opened", (50, 1), at=any_way), *ring(3, "opened", (50, 10), 10))
     run.at(6)
     run.at(20, *closed)
     run.at(30, *(change(20 + n, "opened", (50, 3 + n / 3), at=AIRPORT) for n in range(9)))

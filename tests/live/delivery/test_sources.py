@@ -164,32 +164,56 @@ def told(sky):
     return [(each.event, each.seqs) for each in sky.notices], sky.spells
 
 
-def test_two_faint_sources_that_come_on_together_may_be_one_so_one_event_holds_all_they_strike():
-    """One source that reaches the gap too gives the same outcomes, if those in it can bear that."""
-    two, one = Airspace(300, 800), Airspace(300, 800)
-    two.immune[100:] = one.immune[100:] = True
-    two.discs += Disc(-200, 160), Disc(200, 160)
-    one.discs.append(Disc(0, 360))
-    for _ in range(24):
-        two.run(STEP_S)
-        one.immune = two.effects == ""
-        one.run(STEP_S)
-    assert told(one) == told(two)
-    (event,) = two.described()
-    assert event.aircraft_count >= (two.effects != "").sum() > 20
+def test_two_faint_sources_that_come_on_together_are_parted_by_the_clean_traffic_between():
+    sky = Airspace(300, 800)
+    sky.immune[100:] = True
+    sky.discs += Disc(-200, 160), Disc(200, 160)
+    sky.run(60)
+    west, east = sorted(sky.described(), key=lambda each: each.struck_lon)
+    assert west.struck_lon < 3 and east.struck_lon > 7
+    assert west.aircraft_count + east.aircraft_count >= (sky.effects != "").sum() > 20
+
+
+@pytest.mark.parametrize("effect", EFFECTS)
+def test_two_sources_get_their_own_events_and_marks_when_clean_traffic_comes_between(effect):
+    sky = Airspace(400, 800)
+    sky.km_s[:], places = 0, sky.at.copy()
+    discs = Disc(-200, 110, effect), Disc(200, 110, effect)
+    is_struck = np.min([abs(places - each.middle) for each in discs], axis=0) < 110
+    sky.unheard = ~is_struck
+    sky.run(150)
+    sky.discs += discs
+    sky.run(30)
+    (shared,) = sky.described()
+    sky.unheard[:] = False
+    sky.run(20)
+    sky.fail_over()
+    sky.run(20)
+    events = sky.described()
+    assert events[0].area_event == shared.area_event and events[0].renewed is None
+    assert [each.event.area_event for each in sky.notices if not each.repeat] == [
+        each.area_event for each in events
+    ]
+    for event in events:
+        own = {int(e.aircraft, 16) - 1 for e in sky.spells if e.area_event == event.area_event}
+        assert own == {*np.flatnonzero(is_struck & ((places.real > 0) == (event.struck_lon > 5)))}
+        assert (event.aircraft_count, event.struck_radius_km < 120) == (len(own), True)
+        named = [e for e in sky.state.open.values() if e.latest.area_event == event.area_event]
+        assert event.incident_count == len(named) == len(own) * (effect == "spoofed")
 
 
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("radius_km", [160, 90])
-def test_an_event_that_two_sources_share_goes_on_until_both_have_stopped(seed, radius_km):
+def test_of_two_sources_that_come_on_together_each_has_an_event_until_it_stops(seed, radius_km):
+    """Whether or not they can be told apart."""
     sky = Airspace(400, 800, seed)
     sky.immune[200:] = True
     sky.discs += Disc(-100, 230), Disc(130 + radius_km, radius_km)
     sky.run(60)
-    assert len(sky.described()) == 1
+    told = len(sky.described())
     del sky.discs[0]
     sky.run(240)
-    assert len(sky.going_on()) == len(sky.described()) == 1
+    assert len(sky.going_on()) == 1 and len(sky.described()) == told <= 2
     sky.discs.clear()
     sky.run(120)
     assert not sky.going_on()

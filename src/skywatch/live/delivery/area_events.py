@@ -26,7 +26,7 @@ CALM_S: Final = 30.0
 
 
 class Event(msgspec.Struct):
-    news: EventNews  # the latest, without what it gained
+    news: EventNews  # the latest, without what it gained or lost
     aircraft: dict[str, set[str]] = {}  # by effect; forgotten when it ends
     told: list[str] | None = None  # who were sent a notice; None before the first
     opened: float | None = None
@@ -74,11 +74,13 @@ class AreaEvents(msgspec.Struct):
 
     def take(self, news: EventNews) -> None:
         """Take in news that this dispatcher or an earlier one made."""
-        kept = replace(news, gained={})
+        kept = replace(news, gained={}, lost={})
         event = self.events.setdefault(news.summary.area_event, Event(kept))
         event.news = kept
         for effect, aircraft in news.gained.items():
             event.aircraft.setdefault(effect, set()).update(aircraft)
+        for effect, aircraft in news.lost.items():
+            event.aircraft.get(effect, set()).difference_update(aircraft)
 
     def note(self, notice: Notice) -> None:
         """Take in a notice that this dispatcher or an earlier one made."""

@@ -12,8 +12,9 @@ import scipy
 
 from skywatch.base.jit import Array
 from skywatch.live.delivery.crowds import BURST_S
-from skywatch.live.delivery.grouping import FEWEST, HEARD_WITHIN_KM, Area, Source
+from skywatch.live.delivery.grouping import FEWEST, Area, Source
 from skywatch.live.delivery.membership import among
+from skywatch.live.delivery.reach import HEARD_WITHIN_KM
 from skywatch.live.delivery.scene import Scene
 from skywatch.live.delivery.stories import length
 

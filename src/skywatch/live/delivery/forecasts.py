@@ -45,7 +45,7 @@ class Courses(NamedTuple):
     @classmethod
     def round(cls, scene: Scene, source: Source) -> "Courses":
         census, area = scene.census, source.area
-        is_near = length(census.places - area.middle) <= area.fringe_km + _FLOWN_KM
+        is_near = length(census.places - area.middle) <= 1.3 * area.radius_km + 60 + _FLOWN_KM
         victims = scene.aircraft[source.members[scene.goes_on[source.members]]]
         is_own = np.isin(census.aircraft, victims)
         is_near &= ~np.isin(census.aircraft, scene.aircraft[scene.goes_on & ~scene.is_degraded])

@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import cached_property
+from itertools import takewhile
 from typing import Final
 
 import numpy as np
@@ -18,13 +19,17 @@ from skywatch.live.delivery.spells import Followed
 from skywatch.live.delivery.stories import length, points
 from skywatch.live.delivery.traffic import COUNTED_S, Census
 
+_BRIEF_S: Final = 14.0
 _TRACKED_S: Final = 30.0
 _LATELY_S: Final = 180.0
+_SILENT_S: Final = UNHEARD_S + 30  # outlasts the spells that fell silent at the same time
 _NOWHERE: Final = (math.nan,) * 4
 
 
 class Scene:
     """Its arrays are by spell, but for those of `census`, and `spared`, which picks among those."""
+
+    SPOOFED, NO_FIX, DEGRADED = range(3)
 
     def __init__(
         self, followed: Sequence[Followed], census: Census, judged: float, is_counted: bool
@@ -39,11 +44,18 @@ class Scene:
         self.last_seen = np.array([each.last_seen for each in spells])
         self.is_spoofed = np.array([each.effect == "spoofed" for each in spells], bool)
         self.is_degraded = np.array([each.effect == "degraded" for each in spells], bool)
+        self.effects = ~self.is_spoofed * (1 + self.is_degraded)
         self.has_recovered = np.array(
             [e.ending == "recovered" and not e.gave_way for e in spells], bool
         )
         self.is_witnessed = np.array([each.witnessed for each in spells], bool)
+        silences = zip(map(census.silences.get, self.aircraft.tolist()), self.since, strict=True)
+        # It may have begun at any time in the silence just before, unless a backlog dates it.
+        self.unheard_s = np.array([e.before(since) if e else 0.0 for e, since in silences])
+        self.unheard_s *= self.learned <= self.since
         self.seen_to_begin = np.array([each.seen_to_begin for each in spells], bool)
+        self.seen_to_begin &= self.unheard_s == 0
+        self.is_repeated = np.array([each.is_repeated for each in followed], bool)
         stands_s = np.where(self.is_spoofed, UNHEARD_S, QUIET_S)
         self.is_open = np.array([not each.ending for each in spells], bool)
         self.goes_on = self.is_open & (self.last_seen >= judged - stands_s)
@@ -76,8 +88,15 @@ class Scene:
     @cached_property
     def is_news(self) -> Array:
         """Whether each one's beginning is evidence, as a flickering receiver's is not."""
-        is_repeated = np.array([each.is_repeated for each in self.followed], bool)
-        return np.asarray(self.is_witnessed & self.seen_to_begin & ~is_repeated)
+        return np.asarray(self.is_witnessed & self.seen_to_begin & ~self.is_repeated)
+
+    @cached_property
+    def is_brief(self) -> Array:
+        """Whether it may be no more than a manoeuvre that masks an antenna, so far."""
+        has_lasted = (self.last_seen >= self.since + _BRIEF_S) | ~(
+            self.is_open | self.has_recovered
+        )
+        return np.asarray(self.seen_to_begin & ~(self.is_spoofed | has_lasted))
 
     @cached_property
     def is_placed(self) -> Array:
@@ -126,6 +145,11 @@ class Scene:
         return np.where(np.isnan(reckoned), self.heard, reckoned)
 
     @cached_property
+    def met(self) -> Array:
+        """Where each is first known to have been under its effect."""
+        return np.where((self.is_tracked & ~self.is_placed)[:, None], self.present, self.struck)
+
+    @cached_property
     def affected(self) -> Array:
         """A row for each aircraft that two receivers hear under some effect."""
         return self.one_each(np.flatnonzero(self.goes_on & self.is_witnessed))
@@ -139,6 +163,17 @@ class Scene:
         """Without those that missed the last count, and so may have been struck since."""
         times = self.census.time
         return np.asarray(self.spared[times[self.spared] >= times.max(initial=0) - COUNTED_S])
+
+    @cached_property
+    def silent(self) -> Array:
+        """The places and altitudes of those that had no spell, and have lately fallen silent.
+
+        They count as spared, or the spells that outlast a silence would be all the traffic there.
+        """
+        affected, since = set(self.aircraft[self.is_open].tolist()), self.judged - _SILENT_S
+        lately = takewhile(lambda e: e[1].since > since, reversed(self.census.silences.items()))
+        places = [e.place for key, e in lately if e.until == math.inf and key not in affected]
+        return np.reshape(places, (-1, 4))
 
     @cached_property
     def lone_spoofs_per_hour(self) -> float:
@@ -158,13 +193,14 @@ class Scene:
         """Of these rows, each aircraft's first."""
         return np.asarray(rows[np.sort(np.unique(self.aircraft[rows], return_index=True)[1])])
 
-    def exposed(self, rows: Array) -> Array:
+    def exposed(self, rows: Array, *, at_any_height: bool = False) -> Array:
         """The spared aircraft that would have shown the effect of whatever struck these rows.
 
         Lower ones may be under its horizon, and a small spoof shows only where claims are checked.
         """
         census, spared = self.census, self.just_spared
-        if len(known_m := self.altitude_m[rows][np.isfinite(self.altitude_m[rows])]):
+        known_m = self.altitude_m[rows][np.isfinite(self.altitude_m[rows])]
+        if len(known_m) and not at_any_height:
             lowest_m = 0.8 * np.sort(known_m)[len(known_m) // 4]
             spared = spared[~(census.altitude_m[spared] < lowest_m)]
         is_spoofing = 2 * self.is_spoofed[rows].sum() > len(rows)

@@ -22,6 +22,8 @@ BEAM_CHANCE: Final = 0.25
 """Flights can make a beam likelier for the region, and never less likely: they seldom show one."""
 WIDENING, LEAST_KM = 1.1, 40.0
 """For what no number of aircraft would show, such as refraction."""
+WIDEST_KM: Final = 570.0
+"""The radio horizon between an airliner at 13 km and a hill of 600 m."""
 SPARED_AT: Final = 3
 """The places of one flight, at which it is known to have been spared."""
 
@@ -29,13 +31,14 @@ _TRANSMITTERS, _MOVES = 300, 8  # of each kind; and the steps that each takes be
 _KEPT = 24  # of the transmitters, to say who is next
 _MOST, _NEAR_KM = (200, 250, 40), 60.0  # of the struck flights, the spared near them, and the rest
 _STRAYS = 0.015  # of the aircraft out of reach, which are in the event all the same
+_REACHED = 0.85  # of the struck flights, or the fit is of no one transmitter
 _FADING = 0.1  # lets a flight be struck at a level that it has borne before
-_HORIZON_KM = 4.12  # times the root of a height in metres
+HORIZON_KM = 4.12  # times the root of a height in metres
 _BEYOND_KM, _EDGE_KM = 15.0, 10.0  # a mast and diffraction move the horizon out, and blur it
 _FROM_A_PEAK_KM = 400.0  # one transmitter in ten stands so high that it sees low aircraft too
 _BELLY = 1.0  # nepers that an airframe hides of a transmitter 35 degrees or more below it
 _USUAL_SHARPNESS = 3.5
-_USUAL_M = 9000.0  # of an aircraft that gives no altitude
+USUAL_M = 9000.0  # of an aircraft that gives no altitude
 
 # A transmitter is these numbers, each of which is drawn from a standard normal distribution.
 _EAST, _NORTH, _REACH, _SHARPNESS, _SHARE, _HILLS, _GROUND, _NARROWNESS, _AIR = range(9)
@@ -83,7 +86,7 @@ class _Plane(NamedTuple):
         own, (x, y) = transmitters.T.astype("f4"), self.places(transmitters).T.astype("f4")
         flat = (places[:, :3] @ self.axes.T).astype("f4")
         is_unknown = np.isnan(places[:, 3:])
-        heights_m = np.where(is_unknown, _USUAL_M, places[:, 3:]).astype("f4")
+        heights_m = np.where(is_unknown, USUAL_M, places[:, 3:]).astype("f4")
         east, north = flat[:, :1] - x, flat[:, 1:] - y
         far_km = np.sqrt(east * east + north * north + 400)
         east, north = east / far_km, north / far_km
@@ -103,7 +106,7 @@ class _Plane(NamedTuple):
         hills_km = np.exp(math.log(20) + 1.1 * own[_HILLS] + towards(0.5 * own[_SLOPE]) + ridge)
         above_m = np.maximum(heights_m - 200 * np.exp(own[_GROUND]), 50)
         seen_km = (
-            np.sqrt(hills_km**2 + _HORIZON_KM**2 * (1 + 0.1 * own[_AIR]) * above_m)
+            np.sqrt(hills_km**2 + HORIZON_KM**2 * (1 + 0.1 * own[_AIR]) * above_m)
             - hills_km
             + _BEYOND_KM
         )
@@ -119,6 +122,7 @@ class Fit(NamedTuple):
     region: Region
     plane: _Plane
     transmitters: tuple[Array, Array]  # some that explain the flights: all round, and beamed
+    is_borne_out: bool  # from the region's middle, one could reach nearly all that were struck
 
     def exposure(self, places: Array) -> tuple[Array, Array]:
         """Returns that of `_Plane`, and for each transmitter the share that can be struck."""
@@ -147,7 +151,9 @@ def fit(flights: Flights) -> Fit:
     region = Region(round(lat, 2), round(lon, 2), *(float(math.ceil(km)) for km in radii_km))
     beams = round(_KEPT * beam_chance)
     kept = rng.permutation(all_round)[: _KEPT - beams], rng.permutation(beamed)[:beams]
-    return Fit(region, plane, kept)
+    struck = flights.struck[np.isfinite(flights.struck[:, 0]), :3]
+    is_reached = length(struck - points([(lat, lon)])) <= WIDEST_KM
+    return Fit(region, plane, kept, bool(is_reached.mean() >= _REACHED))
 
 
 def _weights(beam_chance: float) -> Array:

@@ -29,7 +29,7 @@ class Story(msgspec.Struct):
 
     @property
     def spoofed_from(self) -> float:
-        return self.opened.spoofed_from or self.opened.time
+        return self.latest.spoofed_from or self.opened.spoofed_from or self.opened.time
 
     def take(self, alert: Alert) -> None:
         if alert.confidence != self.latest.confidence:

@@ -1,6 +1,5 @@
 """Opens area events, gives them their spells, keeps them up to date, and ends them."""
 
-import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -17,19 +16,22 @@ from skywatch.live.delivery.area_events import Event
 from skywatch.live.delivery.crossings import Crossings
 from skywatch.live.delivery.crowds import BURST_S
 from skywatch.live.delivery.dispatch import Dispatcher
-from skywatch.live.delivery.grouping import RIPE_S, SAME_STROKE_S, Source
+from skywatch.live.delivery.grouping import PARTING, RIPE_S, SAME_STROKE_S, Source
 from skywatch.live.delivery.outlooks import Outlooks
+from skywatch.live.delivery.reach import Reach
 from skywatch.live.delivery.renewals import Renewal, renewal_by, renewal_of
 from skywatch.live.delivery.scene import Scene
-from skywatch.live.delivery.source import Fit
+from skywatch.live.delivery.source import WIDEST_KM, Fit, Region
 from skywatch.live.delivery.spells import Followed
-from skywatch.live.delivery.stories import Story, falsehood
+from skywatch.live.delivery.stories import Story, falsehood, length
 from skywatch.live.delivery.strays import find_strays
 from skywatch.migrations.footprints import Footprints
 
 _RETELL_S = 5.0  # an event that goes on unchanged is saved this often
 _GLANCED = 32  # of an event's members, to judge a newcomer by
-_SEEDS, _LONE_TESTS = 12, 32  # the most spells that are tried in one look, for a crowd and alone
+_SEEDS = 12  # the most spells that are tried for a crowd in one look
+_REFIT_S, _REVIEW_S = 5.0, 10.0  # between two fits of an event's reach; and two tries at parting it
+_LONE_S = 60.0  # a lost fix that has joined no event by then is its aircraft's own, but in a crowd
 
 
 class Watch:
@@ -45,6 +47,8 @@ class Watch:
         self.outlooks, self.footprints = Outlooks(), Footprints()
         self._scene: Scene | None = None  # the last that was grouped
         self._crossings: dict[str, Crossings] = {}
+        self._reaches: dict[str, tuple[float, Reach]] = {}  # and when each was fitted
+        self._reviewed: dict[str, float] = {}
         self._tried: dict[str, float] = {}  # when each spell that is in no event was last tested
 
     def group(self, scene: Scene, now: float) -> None:
@@ -56,27 +60,26 @@ class Watch:
         for source in self._sources(scene):
             if source.name in promised:
                 self._join(scene, source, np.array(promised[source.name]), now)
-        due = self._due(scene, now)
-        for seed in due[:_SEEDS].tolist():
+        for seed in self._due(scene, now)[:_SEEDS].tolist():
             self._try_crowd(scene, seed, now)
-        self._join_singly(scene, due[:_LONE_TESTS], now)
+        self._join_singly(scene, now)
 
     def promise(self, alone: list[Followed], now: float) -> None:
         """Find the events of these spoofed spells, if they are plain, without a whole scene."""
         if not (last := self._scene):
             return
         for source in self._sources(last):
-            members = source.members[last.is_spoofed[source.members]][-_GLANCED:]
-            scene = last.narrowed(members, alone)
-            rows = np.arange(len(scene.spells))
-            is_free = (rows >= len(members)) & [not each.promised for each in scene.followed]
-            glanced = source._replace(members=rows[: len(members)])
-            for row in grouping.candidates(scene, glanced, is_free, now)[0].tolist():
-                scene.followed[row].promised = source.name
+            if len(members := source.members[-_GLANCED:]):
+                scene = last.narrowed(members, alone)
+                rows, reach = np.arange(len(scene.spells)), self._reach(last, source, now)
+                glanced = source._replace(members=rows[: len(members)])
+                rows, _ = _lone(scene, glanced, reach, rows[len(members) :], now)
+                for each in (scene.followed[row] for row in rows.tolist()):
+                    each.promised = each.promised or source.name
 
     def review(self, scene: Scene, now: float, judged: float) -> None:
         """Every shard has judged what was sent by `judged`."""
-        self._merge(scene, now)
+        self._regroup(scene, now)
         is_held = self._held(scene)
         for source in self._sources(scene):
             self._read(scene, self._with_strays(scene, source, now), is_held, now)
@@ -95,13 +98,17 @@ class Watch:
     def place_source(self, name: str, fit: Fit) -> None:
         if event := self._areas.going_on(name):
             self.outlooks.fits[name] = fit
-            self._tell(event.news, {f"source_{n}": at for n, at in fit.region._asdict().items()})
+            self._tell(event.news, _located(fit.region if fit.is_borne_out else None))
 
     def _end(self, name: str, now: float) -> None:
-        self._crossings.pop(name, None)
+        self._forget(name)
+        self.notices += self._areas.end(name, now)
+
+    def _forget(self, name: str) -> None:
+        for each in self._crossings, self._reaches, self._reviewed:
+            each.pop(name, None)
         self.outlooks.forget(name)
         self.footprints.forget(name)
-        self.notices += self._areas.end(name, now)
 
     def _sources(self, scene: Scene) -> list[Source]:
         events = self._areas.events.items()
@@ -139,28 +146,36 @@ class Watch:
         self._tried[scene.spells[seed].key] = now
         if not len(crowd := grouping.find_crowd(scene, seed, scene.is_free)):
             return
-        sources = self._sources(scene)
+        sources = grouping.near(scene, crowd, self._sources(scene))
+        # It may be only the first few of a stroke. But alerts should name a known event at once.
+        is_early = sources and now < np.median(scene.since[crowd]) + RIPE_S - 1
+        if is_early and not scene.is_spoofed[crowd].all():
+            return
         if source := grouping.source_of(scene, crowd, sources):
             self._join(scene, source, grouping.timely(scene, crowd, source), now)
         elif past := grouping.past_source_of(scene, crowd, self._ended()):
             self._label(scene, crowd, past.name)
-        elif not grouping.is_early(scene, crowd, sources, now):
+        elif not is_early:
             self._join(scene, self._found(scene, crowd, seed, now), crowd, now)
 
-    def _join_singly(self, scene: Scene, due: Array, now: float) -> None:
-        """Each lone spell goes to the likeliest of the sources that may explain it."""
-        sources, likeliest = self._sources(scene), dict[int, tuple[float, int]]()
+    def _reach(self, scene: Scene, source: Source, now: float) -> Reach:
+        if now >= self._reaches.get(source.name, (0.0,))[0] + _REFIT_S:
+            self._reaches[source.name] = now, Reach(scene, source.members)
+        return self._reaches[source.name][1]
+
+    def _join_singly(self, scene: Scene, now: float) -> None:
+        """Each lone spell goes to the likeliest of the sources that explain it."""
+        is_new = (now <= scene.learned + _LONE_S) | scene.is_spoofed & scene.is_open
+        free, sources = np.flatnonzero(scene.is_free & is_new), self._sources(scene)
+        best, chosen = np.zeros(len(scene.spells)), np.full(len(scene.spells), -1)
         for number, source in enumerate(sources):
-            rows, doubts = grouping.candidates(scene, source, scene.is_free, now)
-            for row, doubt in zip(rows.tolist(), doubts.tolist(), strict=True):
-                likeliest[row] = min(likeliest.get(row, (math.inf, 0)), (doubt, number))
-        chosen = defaultdict[int, list[int]](list)
-        for row, (_, number) in likeliest.items():
-            chosen[number].append(row)
-        for number in sorted(chosen):
-            source, rows = sources[number], np.array(chosen[number])
-            if len(rows := grouping.explained(scene, source, rows, np.isin(rows, due))):
-                self._join(scene, source, rows, now)
+            rows = free[length(scene.met[free] - source.area.middle) <= 2 * WIDEST_KM]
+            if len(rows) and len(source.members):
+                rows, odds = _lone(scene, source, self._reach(scene, source, now), rows, now)
+                chosen[rows[odds > best[rows]]] = number
+                best[rows] = np.maximum(best[rows], odds)
+        for number in np.unique(chosen[chosen >= 0]).tolist():
+            self._join(scene, sources[number], np.flatnonzero(chosen == number), now)
 
     def _found(self, scene: Scene, crowd: Array, seed: int, now: float) -> Source:
         """Returns a new event, which has no members yet."""
@@ -185,13 +200,11 @@ class Watch:
     ) -> None:
         news, summary = source.news, source.news.summary
         renewal = renewal_by(scene, source, rows) if len(rows) and not heir_of else None
-        spells = [scene.spells[row] for row in rows.tolist()]
-        incidents = {each.incident for each in spells if each.incident}
-        incidents -= {scene.spells[row].incident for row in source.members.tolist()}
-        gained: dict[str, set[str]] = {}
-        for spell in spells:
-            gained.setdefault(spell.effect, set()).add(spell.aircraft)
+        incidents = _incidents(scene, rows) - _incidents(scene, source.members)
+        gained = _aircraft(scene, rows)
         self._label(scene, rows, summary.area_event)
+        if len(rows) > len(source.members) / 4:
+            self._reaches.pop(source.name, None)
         changes: dict[str, Any] = {
             "issued": now,
             "spoofed_from": float(scene.since[rows].min(initial=summary.spoofed_from)),
@@ -209,8 +222,6 @@ class Watch:
             news = replace(news, operators=news.operators | operators, strays=news.strays | strays)
             renewal = "grew" if other.told else None  # its mark was not made for the other
         members = np.union1d(source.members, rows)
-        if len(members) and self._areas.events[summary.area_event].told is None and not heir_of:
-            changes["spoofed_from"] = grouping.start_of(scene, members)
         if len(members):
             changes |= _placed(grouping.area_of(scene, members))
         news = self._tell(replace(news, unharmed=0.0) if renewal else news, changes, gained)
@@ -226,19 +237,45 @@ class Watch:
         is_told = self._areas.events[name].told is not None
         return {"renewed": now, "renewal": renewal} if renewal and is_told else {}
 
-    def _merge(self, scene: Scene, now: float) -> None:
-        """One that has been announced keeps its ID, and otherwise the older."""
-        events = self._areas.events
-        sources = [each for each in self._sources(scene) if scene.goes_on[each.members].any()]
-        sources = [each for each in sources if not each.news.calm]
-        sources.sort(key=lambda each: events[each.name].told is None)
+    def _regroup(self, scene: Scene, now: float) -> None:
+        """Parts or merges the event that has waited longest, or some more if there are many."""
+        sources = [each for each in self._sources(scene) if each.shows_its_reach(scene)]
+        due = [e for e in sources if now >= self._reviewed.get(e.name, 0.0) + _REVIEW_S]
+        due.sort(key=lambda each: self._reviewed.get(each.name, 0.0))
+        due = due[: 2 + len(sources) // 10]
+        names, changed = {each.name for each in due}, set[str]()
+        self._reviewed |= dict.fromkeys(names, now)
+        for source in due:
+            first = source.members[scene.since[source.members].argmin()]
+            if len(rows := grouping.parted(scene, source.members, PARTING, first)):
+                self._part(scene, source, rows, now)
+                changed.add(source.name)
+        # One that has been announced keeps its ID, and otherwise the older.
+        sources.sort(key=lambda each: self._areas.events[each.name].told is None)
         for heir, source in grouping.neighbours(sources):
-            if grouping.are_one(scene, heir, source):
+            is_due = source.name in names and changed.isdisjoint((heir.name, source.name))
+            if is_due and grouping.are_one(scene, heir, source):
                 self._join(scene, heir, source.members, now, heir_of=source.name)
                 self._tell(source.news, {"merged_into": heir.name})
                 self._end(source.name, now)
-                self._merge(scene, now)
-                return
+                self.outlooks.forget(heir.name)
+                changed |= {heir.name, source.name}
+
+    def _part(self, scene: Scene, source: Source, rows: Array, now: float) -> None:
+        """These get an event of their own. All that was worked out from both parts is dropped."""
+        rest, summary = np.setdiff1d(source.members, rows), source.news.summary
+        self._join(scene, self._found(scene, rows, rows[0], now), rows, now)
+        going, staying = (_aircraft(scene, each) for each in (rows, rest))
+        lost = {each: own - staying.get(each, set()) for each, own in going.items()}
+        incidents = _incidents(scene, rows) - _incidents(scene, rest)
+        area = grouping.area_of(scene, rest)
+        changes = _placed(area) | _located(None)
+        changes |= {"issued": now, "incident_count": summary.incident_count - len(incidents)}
+        affected = len(scene.one_each(rest[scene.goes_on[rest]]))
+        extent = Extent(source.news.marked_at.time, affected, *area)
+        news = replace(source.news, marked_at=extent, strays=source.news.strays - incidents)
+        self._tell(replace(news, unharmed=0.0, calm=None), changes, lost=lost)
+        self._forget(source.name)
 
     def _with_strays(self, scene: Scene, source: Source, now: float) -> Source:
         """If most of its victims stray at once, the source has changed its manner or its offset."""
@@ -313,33 +350,77 @@ class Watch:
         return is_spoofing and all(each.latest.state == "closed" for each in stories)
 
     def _tell(
-        self, news: EventNews, changes: dict[str, Any], gained: Mapping[str, set[str]] = {}
+        self,
+        news: EventNews,
+        changes: dict[str, Any],
+        gained: Mapping[str, set[str]] = {},
+        lost: Mapping[str, set[str]] = {},
     ) -> EventNews:
-        """Returns the event's news, with these changes to its summary, and these aircraft."""
+        """Returns the event's news, with these changes to its summary, and to its aircraft."""
         event = self._areas.events[news.summary.area_event]
         new = {each: sorted(own - event.aircraft.get(each, set())) for each, own in gained.items()}
-        if gained:
-            changes = changes | _counts(event, new)
-        news = replace(news, summary=replace(news.summary, **changes), gained=new)
+        gone = {each: sorted(own & event.aircraft.get(each, set())) for each, own in lost.items()}
+        if gained or lost:
+            changes = changes | _counts(event, new, gone)
+        news = replace(news, summary=replace(news.summary, **changes), gained=new, lost=gone)
         if news != event.news:
             self._areas.take(news)
             self.news.append(news)
         return event.news
 
 
+def _lone(
+    scene: Scene, source: Source, reach: Reach, rows: Array, now: float
+) -> tuple[Array, Array]:
+    """Returns those that it explains, and their odds.
+
+    Each waits for neighbours who may show another source, unless its alert should name the event.
+    """
+    was_on = bool(source.news.calm) & (scene.since[rows] <= source.news.summary.spoofed_until)
+    on = np.maximum(was_on, source.chance_on(scene))
+    odds = grouping.explained(scene, source.members, reach, rows, source.since, on)
+    is_ripe = (now >= scene.since[rows] + RIPE_S + 2) | (
+        scene.since[rows] <= source.since + BURST_S
+    )
+    is_plain = scene.is_spoofed[rows] & source.was_seen(scene, scene.since[rows]) & (odds > 5)
+    is_own = (odds > 1) & (is_ripe | is_plain)
+    return rows[is_own], odds[is_own]
+
+
+def _aircraft(scene: Scene, rows: Array) -> dict[str, set[str]]:
+    """By effect."""
+    found: dict[str, set[str]] = {}
+    for spell in (scene.spells[row] for row in rows.tolist()):
+        found.setdefault(spell.effect, set()).add(spell.aircraft)
+    return found
+
+
+def _incidents(scene: Scene, rows: Array) -> set[str]:
+    return {name for row in rows.tolist() if (name := scene.spells[row].incident)}
+
+
 def _placed(area: grouping.Area) -> dict[str, float]:
     return {f"struck_{name}": value for name, value in area._asdict().items()}
 
 
-def _counts(event: Event, new: Mapping[str, list[str]]) -> dict[str, Any]:
-    """An event of many days has had many aircraft, so only the new ones are looked at."""
+def _located(region: Region | None) -> dict[str, float | None]:
+    return {f"source_{name}": getattr(region, name, None) for name in Region._fields}
+
+
+def _counts(
+    event: Event, new: Mapping[str, list[str]], gone: Mapping[str, list[str]]
+) -> dict[str, Any]:
+    """An event of many days has had many aircraft, so only those that come or go are looked at."""
     known, effects = event.aircraft, ("spoofed", "no_fix", "degraded")
-    spoofed, no_fix, degraded = (len(known.get(e, ())) + len(new.get(e, ())) for e in effects)
-    strangers = set[str]().union(*new.values())
-    for own in known.values():
+    spoofed, no_fix, degraded = (
+        len(known.get(e, ())) + len(new.get(e, ())) - len(gone.get(e, ())) for e in effects
+    )
+    strangers, leavers = set[str]().union(*new.values()), set[str]().union(*gone.values())
+    for effect, own in known.items():
         strangers -= strangers & own
+        leavers -= (leavers & own).difference(gone.get(effect, ()))
     return {
-        "aircraft_count": (event.summary.aircraft_count or 0) + len(strangers),
+        "aircraft_count": (event.summary.aircraft_count or 0) + len(strangers) - len(leavers),
         "spoofed_count": spoofed,
         "no_fix_count": no_fix,
         "degraded_count": degraded,
