@@ -98,9 +98,7 @@ class EventNews(msgspec.Struct, frozen=True, kw_only=True):
     unharmed: float = 0.0  # the evidence that it has stopped, in victims that recovered there
     calm: float | None = None  # since when that has been enough
     strays: frozenset[str] = frozenset()  # its recent incidents that may be of another attack
-    lost: dict[
-        str, list[str]
-    ] = {}  # by effect, the aircraft that have gone to an event of their own
+    lost: dict[str, list[str]] = {}  # by effect, the aircraft that have gone to another event
 
 
 class Jam(msgspec.Struct, frozen=True, kw_only=True):

@@ -198,9 +198,10 @@ def source_of(scene: Scene, crowd: Array, sources: Iterable[Source]) -> Source |
     # A drag is found late, and its victims are dated by that.
     is_stroke = _is_sudden(scene, crowd) and not scene.falsehoods.is_small[crowd].all()
     for source in sources:
-        if not len(source.members):  # an earlier release saved none, so its circle must do
-            if area_of(scene, crowd).apart_km(source.area) <= source.area.radius_km:
-                found[MERGING if source.was_seen(scene, began) else -math.inf] = source
+        if not len(source.members):  # it has ended, or 0.5 saved none, so its circle must do
+            was_on = began >= source.since - BURST_S and source.was_seen(scene, began)
+            if was_on and _may_touch(area_of(scene, crowd), source.area):
+                found[MERGING] = source
         elif not is_stroke or began <= source.since + SAME_STROKE_S:
             found[log_odds_of_one(scene, source.members, crowd)] = source
         elif source.was_seen(scene, began):
@@ -208,35 +209,11 @@ def source_of(scene: Scene, crowd: Array, sources: Iterable[Source]) -> Source |
     return found[max(found)]
 
 
-def past_source_of(scene: Scene, crowd: Array, ended: Iterable[Source]) -> Source | None:
-    """Returns the event that has ended, if a backlog has only now brought this crowd of its own."""
-    if (scene.learned[crowd] > scene.since[crowd]).mean() <= 0.5:
-        return None
-    area, began = area_of(scene, crowd), onset(scene, crowd)
-    for source in ended:
-        was_on = source.since - BURST_S <= began <= source.news.summary.spoofed_until
-        if was_on and area.apart_km(source.area) <= WIDEST_KM:
-            return source
-    return None
-
-
 def timely(scene: Scene, crowd: Array, source: Source) -> Array:
     """Leaves out of a crowd those that began before its source, unless that may have been on."""
     is_timely = scene.since[crowd] >= source.since - BURST_S
     is_dated = source.was_seen_to_start(scene) or is_timely.mean() > 0.5
     return np.asarray(crowd[is_timely]) if is_dated else crowd
-
-
-def near(scene: Scene, crowd: Array, sources: Iterable[Source]) -> list[Source]:
-    area = area_of(scene, crowd)
-    return [each for each in sources if area.apart_km(each.area) <= 2 * WIDEST_KM]
-
-
-def neighbours(sources: list[Source]) -> list[tuple[Source, Source]]:
-    """Returns the pairs that one transmitter could reach, in the order of `sources`."""
-    middles = np.reshape([each.area.middle for each in sources], (-1, 3))
-    pairs = scipy.spatial.KDTree(middles).query_pairs(1.5 * WIDEST_KM) if len(sources) > 1 else ()
-    return [(sources[one], sources[other]) for one, other in sorted(pairs)]
 
 
 def are_one(scene: Scene, one: Source, other: Source) -> bool:

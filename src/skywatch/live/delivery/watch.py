@@ -121,10 +121,6 @@ class Watch:
             is_held[source.members] = source.is_on(scene)
         return np.asarray(is_held & scene.goes_on)
 
-    def _ended(self) -> list[Source]:
-        events = (each for each in self._areas.events.values() if not each.summary.merged_into)
-        return [Source(each.news, np.zeros(0, int)) for each in events if each.ended]
-
     def _label(self, scene: Scene, rows: Array, name: str) -> None:
         scene.label(rows, name)
         self.joined += (scene.spells[row] for row in rows.tolist())
@@ -146,15 +142,19 @@ class Watch:
         self._tried[scene.spells[seed].key] = now
         if not len(crowd := grouping.find_crowd(scene, seed, scene.is_free)):
             return
-        sources = grouping.near(scene, crowd, self._sources(scene))
+        area, events = grouping.area_of(scene, crowd), self._areas.events
+        sources = [e for e in self._sources(scene) if area.apart_km(e.area) <= 2 * WIDEST_KM]
         # It may be only the first few of a stroke. But alerts should name a known event at once.
-        is_early = sources and now < np.median(scene.since[crowd]) + RIPE_S - 1
+        is_early = bool(sources) and now < np.median(scene.since[crowd]) + RIPE_S - 1
         if is_early and not scene.is_spoofed[crowd].all():
             return
-        if source := grouping.source_of(scene, crowd, sources):
+        if (scene.learned[crowd] > scene.since[crowd]).mean() > 0.5:  # a backlog has brought it
+            ended = (e for e in events.values() if e.ended and not e.summary.merged_into)
+            sources += [Source(each.news, crowd[:0]) for each in ended]
+        if (source := grouping.source_of(scene, crowd, sources)) and events[source.name].ended:
+            self._label(scene, crowd, source.name)
+        elif source:
             self._join(scene, source, grouping.timely(scene, crowd, source), now)
-        elif past := grouping.past_source_of(scene, crowd, self._ended()):
-            self._label(scene, crowd, past.name)
         elif not is_early:
             self._join(scene, self._found(scene, crowd, seed, now), crowd, now)
 
@@ -243,18 +243,18 @@ class Watch:
         due = [e for e in sources if now >= self._reviewed.get(e.name, 0.0) + _REVIEW_S]
         due.sort(key=lambda each: self._reviewed.get(each.name, 0.0))
         due = due[: 2 + len(sources) // 10]
-        names, changed = {each.name for each in due}, set[str]()
-        self._reviewed |= dict.fromkeys(names, now)
+        changed = set[str]()
         for source in due:
+            self._reviewed[source.name] = now
             first = source.members[scene.since[source.members].argmin()]
             if len(rows := grouping.parted(scene, source.members, PARTING, first)):
                 self._part(scene, source, rows, now)
                 changed.add(source.name)
         # One that has been announced keeps its ID, and otherwise the older.
         sources.sort(key=lambda each: self._areas.events[each.name].told is None)
-        for heir, source in grouping.neighbours(sources):
-            is_due = source.name in names and changed.isdisjoint((heir.name, source.name))
-            if is_due and grouping.are_one(scene, heir, source):
+        ranks = {each.name: rank for rank, each in enumerate(sources)}
+        for heir, source in ((heir, e) for e in due for heir in sources[: ranks[e.name]]):
+            if not changed & {heir.name, source.name} and grouping.are_one(scene, heir, source):
                 self._join(scene, heir, source.members, now, heir_of=source.name)
                 self._tell(source.news, {"merged_into": heir.name})
                 self._end(source.name, now)
