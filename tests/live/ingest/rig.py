@@ -60,7 +60,7 @@ class Rig:
         self._scratch = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
         folder = folder or Path(self._scratch.name)
         self.config = Config(folder=folder, layout=layout, password="", **options)
-        self.clock_error_s = 0.0
+        self.clock_error_s = self.leapt_at = 0.0
         self.nodes, self._tasks = {}, {}
 
     async def __aenter__(self):
@@ -75,6 +75,7 @@ class Rig:
     async def start(self, index=0, wait=True):
         store, log = self.world.store("a"), structlog.get_logger()
         node = Node(self.config, self.specs[index], store, self.registry, log, self._now)
+        node.leapt_at = lambda: self.leapt_at
         self.nodes[index], self._tasks[index] = node, asyncio.create_task(ingest.run(node))
         await until(lambda: not wait or not node.problems() or self._tasks[index].done())
 

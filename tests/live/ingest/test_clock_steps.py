@@ -29,3 +29,20 @@ async def test_frames_have_no_false_lag_once_a_clock_that_stood_still_is_mended(
         last = rig.receptions()[-20:]
         assert all(last["flags"] & CLOCKED) and last["lag_s"].max() < 0.3
         writer.close()
+
+
+@virtual
+async def test_nor_once_cluster_time_has_leapt_from_a_time_that_was_always_slow():
+    async with Rig() as rig:
+        _, writer = await rig.connect("r0")
+        for serial in range(300):
+            if serial == 240:
+                rig.clock_error_s, rig.leapt_at = 15, now() + 15
+            writer.write(
+                beast(position(0x400000 + serial % 8, serial), int(counter(np.array(now()))))
+            )
+            await asyncio.sleep(0.05)
+        await until(lambda: len(rig.serials(0)) == 300)
+        last = rig.receptions()[-50:]
+        assert all(last["flags"] & CLOCKED) and last["lag_s"].max() < 0.3
+        writer.close()

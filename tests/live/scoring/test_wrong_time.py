@@ -100,3 +100,21 @@ def test_zeros_from_before_a_leap_date_nothing_after_it(monkeypatch, restarts):
         assert np.mean([row["time_basis"] == "sent" for row in later]) > 0.8
 
     simulate(scenario, 8)
+
+
+def test_nor_do_zeros_from_stamps_that_were_given_just_before_it(monkeypatch):
+    """Each machine hears of a leap in its own time, and a shard's samples are seconds old."""
+    alter_batches(
+        monkeypatch, lambda *it: it[0] if it[1] * TICK_S < STARTED_S else after_the_leap(*it)
+    )
+    node = functools.partial(Node, leapt_at=lambda: (START + 21) * (now() >= 21))
+    monkeypatch.setattr(staging, "Node", node)
+
+    async def scenario(world):
+        cluster = staging.Cluster(world)
+        await cluster.settle()
+        later = [row for row in cluster.verdicts().to_pylist() if row["issued"] > START + 35]
+        assert max(row["issued"] - row["time"] for row in later) < 5
+        assert np.mean([row["time_basis"] == "sent" for row in later]) > 0.8
+
+    simulate(scenario, 8)

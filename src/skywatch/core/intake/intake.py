@@ -97,8 +97,13 @@ class Intake:
         """Start a new span for every feed."""
         self._feeds["pace"]["since"] = 0.0
 
-    def clock_stepped(self, step_s: float) -> None:
-        """The server's clock was behind by this much, so floors that fell meanwhile rise again."""
+    def clock_stepped(self, step_s: float, has_leapt: bool = False) -> None:
+        """The server's clock was behind by this much, so floors that fell meanwhile rise again.
+
+        If cluster time itself has leapt, it always was, and they all rise.
+        """
+        if has_leapt:
+            self._floors = deque([np.zeros(0)], maxlen=2)
         floors, before = self._feeds["track"]["floor"], np.full(len(self._feeds), np.inf)
         before[: len(self._floors[0])] = self._floors[0]
         floors[:] = np.clip(before, floors, floors + step_s)

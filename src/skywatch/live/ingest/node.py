@@ -322,7 +322,8 @@ class _Ingest:
         ended = now()
         booted, self._booted = self._booted, ended - uptime()
         if self._booted > booted + TICK_S:
-            self._batcher.intake.clock_stepped(self._booted - booted)
+            has_leapt = self._node.leapt_at() > ended - LIVE_S - (self._booted - booted)
+            self._batcher.intake.clock_stepped(self._booted - booted, has_leapt)
         self._record(sweep, ended, through)
         self._revocations.forget_before(min(ended, self._recorder.oldest) - LIVE_S)
         if resting is None:

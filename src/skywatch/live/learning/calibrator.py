@@ -46,6 +46,7 @@ from skywatch.live.scoring.training import FOR_CALIBRATOR, Receiver, division_in
 from skywatch.storage.log import Duty, Trimmed, Writer
 
 WHOLE_EVERY: Final = 60
+_OLD_STAMPS_S: Final = 5.0  # after a leap, samples may still have stamps from before it
 _GATHER_S: Final = 0.1  # for the other shards' samples of the same second
 _PATIENCE_S: Final = 0.3  # and for the other regions' parts
 
@@ -170,7 +171,7 @@ class _Office:
                 student, epoch = None, self.pool.epoch
             notes = receiver.drain(len(saved.model.sites.ids), pace.one_in)
             is_due = notes and receiver.now >= node.leapt_at()
-            if is_due and student and student.began < node.leapt_at():
+            if is_due and student and student.began < node.leapt_at() + _OLD_STAMPS_S:
                 student, saved = None, saved._replace(made=0.0)  # it may have gone on unaware
             if is_due and not student and post in self.pool.posts():
                 student = await asyncio.to_thread(
