@@ -90,6 +90,15 @@ def test_a_backlog_longer_than_the_history_that_is_read_is_owed_from_its_start()
     assert owed(stage)[0] == pytest.approx(40, abs=1)
 
 
+@pytest.mark.parametrize(("hidden_s", "is_owed"), [(1.5, False), (6, True)])
+def test_the_start_of_a_convicted_spoof_is_owed_one_only_if_much_of_it_was_hidden(
+    hidden_s, is_owed
+):
+    stage = Stage().fly(0, 40, by=range(4)).fly(40 + hidden_s, 70, ASIDE, by=range(4))
+    hold(hold(stage, 30, 40, 60, by=range(4, 8)), 40, 55, 60, ASIDE, by=range(4, 8))
+    assert bool(len(owed(stage))) == is_owed
+
+
 def crowd_without_clocks():
     """Sixteen receivers, on which no verdict is fine."""
     stage = Stage(16)

@@ -23,6 +23,7 @@ from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.judging.context import Tick, Work
+from skywatch.core.engine.judging.incidents import HIDES_S
 from skywatch.core.engine.judging.jumps import GLITCH_S
 from skywatch.core.engine.judging.listening import Span
 from skywatch.core.engine.judging.records import Aircraft, Arrears, Sky
@@ -172,11 +173,15 @@ def _owe_unchecked(sky: Sky, aircraft: Aircraft, now: float, work: Work) -> None
     # Whatever its date, a copy is of some message that has been judged.
     since = max(arrears.since, min(arrears.earliest, entries[0].time if len(entries) else 0.0))
     least_s, fine_km = _LEAP if arrears.doubted > since - _DRAG[0] else _DRAG
+    was_suspect = False
     for entry in entries:
         crowded = arrears.crowded_since <= entry.time <= arrears.crowded_until
         if since < entry.time < until and (crowded or _is_fine(entry, fine_km)):
-            _owe(aircraft, since, entry.time, least_s, now)
-            since = entry.time
+            # A few seconds at either end of a convicted spoof would change only its times.
+            is_suspect = entry.decided and entry.standing == chains.SUSPECT
+            longest_s = max(least_s, HIDES_S * (is_suspect or was_suspect))
+            _owe(aircraft, since, entry.time, longest_s, now)
+            since, was_suspect = entry.time, is_suspect
     _owe(aircraft, since, until, least_s, now)
     arrears.began = 0.0
 

@@ -32,10 +32,11 @@ UNHEARD_S = 1800.0
 LEAST_OFFSET_KM = 1e-3 * LEAST_ERROR_M
 CLEARING_S = 30.0
 UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident, if never clean
+HIDES_S = 4.0  # unchecked at either end of a spoof; less is not worth a second look
 LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
 
 _RETELL_S = 60.0
-_HIDES_S, _AWAITS_S = 5.0, 60.0  # of a spoof's end, for its closing to wait so long for a look
+_AWAITS_S = 60.0  # at most, for a look
 _PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof is a new one
 _GROWTH, _GROWN_KM = 3.0, 10.0  # the second, so that a drag-off is not renewed at every stage
 _LARGER, _LARGER_KM = 1.25, 1.0
@@ -77,7 +78,7 @@ def _may_widen(incident: Incident, arrears: Arrears) -> bool:
     """Whether a look is awaited for the unchecked time before the spoof, or for that after it."""
     before_s = _unlooked_s(arrears, incident.honest_until, incident.spoofed_from)
     after_s = _unlooked_s(arrears, incident.spoofed_until, incident.clean_from)
-    return max(before_s, after_s) > _HIDES_S and incident.clean_s < CLEARING_S + _AWAITS_S
+    return max(before_s, after_s) > HIDES_S and incident.clean_s < CLEARING_S + _AWAITS_S
 
 
 @inner
