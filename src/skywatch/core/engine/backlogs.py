@@ -122,6 +122,7 @@ def _take(aircraft: Record, past: Episodes, found: Found, issued: float) -> list
     since, until = span_of(found)
     reach = max(found.reach, until + incidents.UNSEEN_S * (not found.ending))
     name = incident_id(address, int(incident["began"])) if incident["began"] else None
+    known_from, known_until = float(incident["spoofed_from"]), float(incident["spoofed_until"])
     change = replace(
         IncidentChange(*astuple(found)[: len(IncidentChange.__struct_fields__)]),
         issued=issued,
@@ -134,14 +135,14 @@ def _take(aircraft: Record, past: Episodes, found: Found, issued: float) -> list
             return _widened(replace(change, incident=known[0], ending="cleared"), found, *known[1:])
         if found.told_as:  # it closed under an earlier engine
             return []
-        if not name or (found.ending and not _overlaps(incident, since, until)):
+        end = covered_until(int(incident["began"]), known_until, math.inf)
+        if not name or (found.ending and (until < known_from or since > end)):
             is_over = found.ending and (name or not found.is_cut)
             began = incidents.next_began(incident, float(issued)) if is_over else None
             name = incident_id(address, began or incidents.adopt(incident, found, issued))
             evidence = f"{found.evidence} {_FOUND_LATE}"
             opened = replace(change, incident=name, state="opened", evidence=evidence)
             return [opened, _closed(opened, found)] if is_over else [opened]
-    known_from, known_until = float(incident["spoofed_from"]), float(incident["spoofed_until"])
     incidents.widen(incident, since, until)
     changes = _widened(change := replace(change, incident=name), found, known_from, known_until)
     if found.ending and not found.is_cut and until > known_until - _SAME_S:
@@ -161,8 +162,3 @@ def _widened(
 def _closed(change: IncidentChange, found: Found) -> IncidentChange:
     evidence = _ENDINGS[found.ending or ""]
     return replace(change, state="closed", evidence=evidence, ending=found.ending, offset_km=None)
-
-
-def _overlaps(incident: Record, since: float, until: float) -> bool:
-    end = covered_until(int(incident["began"]), float(incident["spoofed_until"]), math.inf)
-    return bool(incident["spoofed_from"] <= until and since <= end)
