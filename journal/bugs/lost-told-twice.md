@@ -11,3 +11,5 @@ So when the aircraft was faintly heard again, and fell silent again, those opera
 but the check counted from the last verdict that its client was sent. It now also accepts 10 s of silence after a later verdict that the client was not sent.
 
 **Test.** `test_it_is_lost_there_only_once_unless_it_is_placed_again` in tests/core/engine/test_lost.py.
+
+**Seen since.** With seed 7412, "lost follows a backlog" broke once. A backlog was numbered over two ticks, so one verdict stood for 0.14 s with no `lost`. That came with the next. The status was `partial`. We changed neither the engine nor the check.

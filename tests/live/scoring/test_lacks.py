@@ -100,6 +100,18 @@ def test_lost_machines_count_for_the_receivers_that_are_still_unheard():
     assert not lacking_after_a_move(30, lent={0, 1})
 
 
+@pytest.mark.parametrize(("through", "lacks_any"), [(0.0, False), (900.0, True)])
+def test_silent_logs_may_hold_a_switched_off_receivers_frames_unless_they_are_new(
+    through, lacks_any
+):
+    """A healing opens new ones, and their nodes take seconds to start."""
+    registry = Registry()
+    registry.apply(Change({0: Receiver("a", 50.0, 8.0, 0.0, None)}))
+    lacks = Lacks(registry)
+    lacks.note(1000, dict.fromkeys([0, 1], Standing(True, False, through, None, b"")), ())
+    assert bool(lacks.places({})) == lacks_any
+
+
 def test_the_place_that_an_open_incident_claims_lacks_what_its_hearers_do():
     registry, fed = Registry(), encode_rows(np.array([Feeding.LIVE]))
     registry.apply(Change({0: Receiver("a", 50.0, 8.0, 0.0, None)}))

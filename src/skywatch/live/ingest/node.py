@@ -131,7 +131,9 @@ async def open_registry(store: Store, config: Config, spec: NodeSpec) -> Remembe
 
 async def run(node: Node) -> None:
     bus, holding, taken = node.store.bus, Holding(node.data_dir), None
-    can_do_without = node.spec.ports and not holding.has_first_format()
+    is_new = isinstance(node.registry, RememberedRegistry) and node.registry.is_first_start
+    must_wait = is_new and bus.connected  # shards take a log that has never moved to hold nothing
+    can_do_without = node.spec.ports and not (must_wait or holding.has_first_format())
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_LOG_WAIT_S if can_do_without else None):
             taken = await _take_over(node)

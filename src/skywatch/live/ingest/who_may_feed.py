@@ -37,6 +37,7 @@ class RememberedRegistry(StoredRegistry):
         super().__init__(Ledger(logs.REGISTRY, []))  # opening the real one needs a server
         self._store, self._file = store, folder / "who-may-feed"
         self._copy = _Copy(cluster_id, [])
+        self.is_first_start = False  # on this disk
         self.on_change(lambda change: self._copy.changes.append(_about_feeders(change)))
 
     @classmethod
@@ -44,6 +45,7 @@ class RememberedRegistry(StoredRegistry):
         """Load what any storage node has, and then what the copy has beyond that."""
         registry = cls(store, folder, cluster_id)
         changes = registry._load()
+        registry.is_first_start = not changes
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(PATIENCE_S if changes else None):
                 await registry._open_ledger()

@@ -62,7 +62,8 @@ class Lacks:
         held_up, held_from_well = np.zeros((2, count), bool)
         best, fed = np.zeros(count, np.uint8), {}  # the best way in which each feeds in time
         for n, log in ({} if is_calm else logs).items():
-            told_at, roster = self._rosters.get(n, (-math.inf, b""))
+            # A log that has never moved has no feeders, since a new node first waits for it.
+            told_at, roster = self._rosters.get(n, (-math.inf if n in lent else 0.0, b""))
             is_known = told_at > (-math.inf if n in lent else log.through - _ROSTER_STANDS_S)
             feeding = decode_rows(roster * is_known, count)
             held = decode_rows(log.held_up * is_known, count) > 0
