@@ -20,7 +20,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [flicker-missed](flicker-missed.md): Without counters, a spoof that flickers was seldom alerted
 - [flushing-feeds-convict](flushing-feeds-convict.md): Feeds with no counters that are all written every 2 s convict honest aircraft
 - [forgers-unseat-a-neighbour](forgers-unseat-a-neighbour.md): Forgers can unseat a neighbour's proven site
-- [frozen-poster-passes-status](frozen-poster-passes-status.md): `status` on another machine passes while the poster is frozen
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
 - [honest-drifts-alerted](honest-drifts-alerted.md): Honest aircraft are alerted as drifting, where clocks are cheap or hearers few
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
@@ -38,7 +37,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [radios-pause-alike](radios-pause-alike.md): Two busy radios that pause alike pass for two feeds in a queue
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
-- [removal-awaits-lost-disk](removal-awaits-lost-disk.md): A disk that is lost just as a server is removed can leave the servers without a leader
 - [rescore-differs-round-a-stop](rescore-differs-round-a-stop.md): `rescore` by the same release changes over 1% of verdicts near a start or a stop
 - [revised-alert-loses-callsign](revised-alert-loses-callsign.md): An alert that follows a revision can have no callsign, though the aircraft has one
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
@@ -47,7 +45,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [shared-address-is-degraded](shared-address-is-degraded.md): Two aircraft with one address can be listed as degraded
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
-- [sifted-backlog-invents-spells](sifted-backlog-invents-spells.md): A sifted backlog joins or invents spells of no fix
 - [silence-opens-area-event](silence-opens-area-event.md): Unrelated spoofs become an event when their region's feeds fall silent
 - [slow-export-of-one](slow-export-of-one.md): One aircraft's verdicts, and a worldwide month's totals, were slow
 - [spoof-ends-at-arrival](spoof-ends-at-arrival.md): A spoof that waited in queues is said to have lasted until one of its messages arrived
@@ -59,11 +56,9 @@ One file for each: how it showed, its cause, and what was tried.
 - [thin-start-spoof-unalerted](thin-start-spoof-unalerted.md): Soon after a start in a very thin sky, an aircraft that enters far out is alerted late, or never
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
 - [thinned-spell-told-twice](thinned-spell-told-twice.md): After a failover, late evidence of a middle spell makes a second one
-- [two-empty-disks-elect-a-leader](two-empty-disks-elect-a-leader.md): Two emptied servers of three can elect an empty leader, and the cluster then stays down
 - [unheard-is-inexact](unheard-is-inexact.md): `unheard` lists too much round a failover, and misses short stops
 - [unproven-feeds-silent](unproven-feeds-silent.md): The first lap of a replay gets no verdict, if only feeds that may be slow bring it
 - [upgrade-invents-long-spells](upgrade-invents-long-spells.md): The jammed flights that 0.5 saved are served as spells that never happened
-- [version-0-intent-read-as-nacp](version-0-intent-read-as-nacp.md): A version 0 transponder's type code 29 is read as a NACp
 - [waiting-spare-hides-arrival](waiting-spare-hides-arrival.md): With no counter, a copy that waits for a receipt can hide its message's first arrival
 
 ## Limits
@@ -86,6 +81,7 @@ For each, a test stages two worlds that give the same bytes.
 - [one-wrong-clock-at-start](one-wrong-clock-at-start.md): One slow clock became cluster time
 - [reboot-waits-for-dead-peer](reboot-waits-for-dead-peer.md): A machine that reboots waits for another that dies meanwhile
 - [replay-on-slow-feeds-judged-twice](replay-on-slow-feeds-judged-twice.md): Beside replay attacks, slow feeds with no counters get messages judged twice
+- [silent-district-is-delayed](silent-district-is-delayed.md): A district whose receivers go deaf together is `delayed` for two minutes
 - [small-source-under-way](small-source-under-way.md): A small source that is never seen to come on gets its event late, or none
 - [sparse-streams-misexported](sparse-streams-misexported.md): `export` doubled or dropped receptions of a sparse feed with no counter
 - [spoof-end-opens-incident](spoof-end-opens-incident.md): The end of an unseen spoof named the false track as true
@@ -136,6 +132,7 @@ For each, a test stages two worlds that give the same bytes.
 - [calibrator-deaf-after-add](calibrator-deaf-after-add.md): A calibrator that missed `receivers add` never learned again
 - [catching-up-splits-event](catching-up-splits-event.md): A dispatcher that caught up on one shard first split an attack
 - [caught-up-feeds-silence-loop](caught-up-feeds-silence-loop.md): Feeds that had been behind, and caught up, got no verdicts for a looping claim
+- [caught-up-jam-maps-green](caught-up-jam-maps-green.md): A short jam left the map green after a failover, or in a backlog
 - [cells-learn-one-offset](cells-learn-one-offset.md): Without clocks, one offset from the start was learned as the truth
 - [certificate-alarm-is-stale](certificate-alarm-is-stale.md): A certificate's alarm went by the one that a gateway started with
 - [checks-excuse-too-much](checks-excuse-too-much.md): Fault checks excused more than the promises do, or checked nothing
@@ -202,6 +199,7 @@ For each, a test stages two worlds that give the same bytes.
 - [draft-note-changes-aircraft](draft-note-changes-aircraft.md): A typed note moved to the next aircraft's page
 - [drag-off-loses-true-altitude](drag-off-loses-true-altitude.md): A level drag-off's track lost its true altitude for good
 - [drag-off-stays-clean](drag-off-stays-clean.md): Without clocks, a drag-off stayed clean beyond its resolution
+- [dragged-spell-outside-its-radius](dragged-spell-outside-its-radius.md): A dragged aircraft was struck outside its spell's radius
 - [dropped-keeper-crashes](dropped-keeper-crashes.md): A removed machine's keeper crashed
 - [dropped-minus-sign](dropped-minus-sign.md): Three neighbouring sites without their minus sign convicted every aircraft that they heard
 - [duct-with-clocks](duct-with-clocks.md): Six clocks convicted an honest aircraft that they heard through a duct
@@ -262,6 +260,7 @@ For each, a test stages two worlds that give the same bytes.
 - [few-seats-overrule-crowd](few-seats-overrule-crowd.md): One drifting clock convicted an aircraft that a whole hub confirmed
 - [figures-not-rerun](figures-not-rerun.md): Some stated figures were not measured on this code
 - [filter-backlog-flaps-page](filter-backlog-flaps-page.md): After an endpoint's outage, one incident was paged again and again
+- [filtered-webhook-reopens](filtered-webhook-reopens.md): After a failover, a filtered webhook got an `updated` after `closed`
 - [first-repeat-takes-verdict](first-repeat-takes-verdict.md): With no counters, a first repeat took over the verdict of the sending before
 - [first-repeat-two-seqs](first-repeat-two-seqs.md): A first repeat took two `seq`s when its copies came out of order
 - [first-seen-in-spot-convicts](first-seen-in-spot-convicts.md): An aircraft that took off in a spot, on an address in use, got an incident
@@ -278,6 +277,7 @@ For each, a test stages two worlds that give the same bytes.
 - [frozen-cluster-doubles](frozen-cluster-doubles.md): After every process was paused, seven receptions were exported twice
 - [frozen-goes-silent](frozen-goes-silent.md): A frozen aircraft had no verdict for 10 to 34 s, while a counter showed each repeat
 - [frozen-offset-overstated](frozen-offset-overstated.md): A frozen aircraft 2 km out was said to be 30 km or more out
+- [frozen-poster-passes-status](frozen-poster-passes-status.md): `status` on another machine passed while the poster was frozen
 - [frozen-silent-after-stall](frozen-silent-after-stall.md): An aircraft that froze during a stall got no verdicts for ten minutes
 - [full-disk-blocks-restart](full-disk-blocks-restart.md): While one disk was full, another machine's restart stopped every verdict
 - [full-disk-hangs-remove](full-disk-hangs-remove.md): `machines remove` of a machine with a full disk never ended
@@ -286,6 +286,7 @@ For each, a test stages two worlds that give the same bytes.
 - [full-ingest-stops-reading](full-ingest-stops-reading.md): A cut-off ingest node stopped reading after six minutes, with room on its disk
 - [gap-card-overstates](gap-card-overstates.md): A gap's card overstated it, and its alarm vanished unseen
 - [gap-notices-ok-without-map](gap-notices-ok-without-map.md): The stream of gaps said `: ok` while no gap could be found
+- [gap-page-never-ends](gap-page-never-ends.md): A gap stayed open for good once its operator became a fleet
 - [gate-votes-away-writes](gate-votes-away-writes.md): An old disk could win the gate's tie-break
 - [gateway-backlog-floods-links](gateway-backlog-floods-links.md): Gateways that were far behind downloaded their backlog many times over
 - [geojson-after-close](geojson-after-close.md): A closed event's GeoJSON had honest positions as its claims
@@ -326,6 +327,7 @@ For each, a test stages two worlds that give the same bytes.
 - [inherited-zero-outlives-counter](inherited-zero-outlives-counter.md): After a restart of everything, old zeros made every feed seem hours behind
 - [interrupted-backup-poisons-restore](interrupted-backup-poisons-restore.md): An interrupted backup poisoned the cluster restored from it
 - [interrupted-encrypt-goes-plain](interrupted-encrypt-goes-plain.md): If the first `backup --encrypt` was interrupted, the next run made a plain backup
+- [interrupted-remove-mutes-pager](interrupted-remove-mutes-pager.md): An interrupted `webhooks remove` left an Alertmanager "in force", and never paged
 - [islands-slow-every-tick](islands-slow-every-tick.md): Regions of many polygons slowed every tick
 - [jam-begins-to-spoof-unpaged](jam-begins-to-spoof-unpaged.md): Nobody was paged when a jammer began to spoof
 - [jam-hides-lost-coverage](jam-hides-lost-coverage.md): Under a jam or a wide spoof, receivers that fell silent opened no gap
@@ -354,10 +356,12 @@ For each, a test stages two worlds that give the same bytes.
 - [late-turn-misdated](late-turn-misdated.md): A turning aircraft's late verdicts had the wrong `time`
 - [late-verdict-unrouted](late-verdict-unrouted.md): A late verdict with no position missed its aircraft's operator
 - [late-verdicts-overlooked](late-verdicts-overlooked.md): `rescore` and exports by area overlooked what was judged over ten minutes late
+- [late-watcher-pages-every-victim](late-watcher-pages-every-victim.md): While events were worked out late, every victim of one spoofer was paged by itself
 - [later-operator-paged-twice](later-operator-paged-twice.md): An operator that an event reached later was paged for its first victim too
 - [later-step-blinds-look](later-step-blinds-look.md): A second look lost its clocks to a step that was still to come
 - [layout-on-full-disk-stops-machine](layout-on-full-disk-stops-machine.md): A new layout stopped a machine whose disk was full
 - [leak-cure-holds-webhooks](leak-cure-holds-webhooks.md): The runbook's cure for a leaked folder left every webhook silent
+- [leap-ends-sent-times](leap-ends-sent-times.md): After cluster time leapt under running nodes, no verdict was `sent` for minutes
 - [leap-in-catch-up-misdates](leap-in-catch-up-misdates.md): While a scorer caught up, one counter's leap was taken for a stale node
 - [level-spoof-blamed-on-altitude](level-spoof-blamed-on-altitude.md): A level spoof was confirmed as a false altitude
 - [level-spread-is-nan](level-spread-is-nan.md): A receiver's learned spread of levels was NaN
@@ -388,6 +392,7 @@ For each, a test stages two worlds that give the same bytes.
 - [lost-early-after-upgrade](lost-early-after-upgrade.md): `lost` came early after an upgrade
 - [lost-fix-leaves-spell-unheard](lost-fix-leaves-spell-unheard.md): A fix that degraded and was then lost stayed `degraded` for 90 s, and ended as `unheard`
 - [lost-segment-stops-backups](lost-segment-stops-backups.md): One lost archive file stopped every backup and removal for good
+- [lost-told-twice](lost-told-twice.md): A suspect's followers were told twice that it was lost
 - [lost-waits-for-settling](lost-waits-for-settling.md): `lost` waits for a backlog's message to settle
 - [lost-waits-for-thawed-copies](lost-waits-for-thawed-copies.md): After an outage with a paused node, `lost` could come after a status that says all is on time
 - [lost-wrong-or-missing](lost-wrong-or-missing.md): `lost` came for an aircraft that was heard, and late verdicts left out its incident
@@ -426,6 +431,7 @@ For each, a test stages two worlds that give the same bytes.
 - [neighbour-keeps-event-open](neighbour-keeps-event-open.md): A neighbouring source kept an event open after its own had stopped
 - [new-engine-misses-jump](new-engine-misses-jump.md): A jump just as a shard changes engine is missed, if no clocks time it
 - [new-engine-repeats-point](new-engine-repeats-point.md): A change of engine repeated a track point
+- [new-operator-past-reads-clear](new-operator-past-reads-clear.md): An operator that was added, or whose region grew, read the time before as an all-clear
 - [new-owner-sees-old-site](new-owner-sees-old-site.md): A receiver's new owner was shown the first owner's home
 - [new-secret-stops-area-events](new-secret-stops-area-events.md): A new secret stopped a webhook's area events
 - [new-writer-misses-points](new-writer-misses-points.md): A new writer's first track points missed an incident's distant operators
@@ -460,6 +466,7 @@ For each, a test stages two worlds that give the same bytes.
 - [one-drag-withholds-clocks](one-drag-withholds-clocks.md): One dragged aircraft had a district's clocks forgotten, and honest ones were alerted
 - [one-lane-stops-removals](one-lane-stops-removals.md): One lane that could not move stopped every removal and healing
 - [one-name-pins-feeder](one-name-pins-feeder.md): `skywatch feed` stayed on a frozen node if one name stood for several
+- [one-receiver-moves-a-sweep](one-receiver-moves-a-sweep.md): One receiver could move the stamps of a whole sweep
 - [one-restart-for-each-lane](one-restart-for-each-lane.md): Damage in many lanes took a restart for each
 - [one-wrong-site](one-wrong-site.md): One receiver listed 1.2 km from its site opened incidents on honest aircraft
 - [open-report-is-stale](open-report-is-stale.md): An open report stood still while its event went on
@@ -506,6 +513,7 @@ For each, a test stages two worlds that give the same bytes.
 - [reception-in-two-verdicts](reception-in-two-verdicts.md): With two connections and a paused node, one reception was named by two verdicts
 - [reconnect-ends-quarantine](reconnect-ends-quarantine.md): Reconnecting ended a quarantine
 - [redial-merges-steady-levels](redial-merges-steady-levels.md): `export` dropped and misdated receptions after a feeder with no counter redialled
+- [regained-has-no-callsign](regained-has-no-callsign.md): An aircraft that was first heard with no fix lost its callsign when it regained one
 - [region-change-misroutes](region-change-misroutes.md): After a region changed, revisions and `lost` went to the wrong operator
 - [regional-queue-says-on-time](regional-queue-says-on-time.md): A queue in front of one region left its status on time
 - [relay-waits-for-others-backlog](relay-waits-for-others-backlog.md): A live `skywatch feed` waited for other feeders' backlogs
@@ -513,6 +521,7 @@ For each, a test stages two worlds that give the same bytes.
 - [relisted-hub-member-unjudged](relisted-hub-member-unjudged.md): A hub's receiver that was listed again during a pause went unjudged
 - [reload-loses-receiver](reload-loses-receiver.md): A reload while joining lost the invitation and the receiver's secrets
 - [reload-moves-jammed-aircraft](reload-moves-jammed-aircraft.md): A reload moved jammed aircraft, and lost their trails
+- [removal-awaits-lost-disk](removal-awaits-lost-disk.md): A disk that was lost just as a server was removed could leave the servers without a leader
 - [removal-restarts-gateways](removal-restarts-gateways.md): A removal can take both of a client's gateways away for 3 s
 - [removal-slows-slices](removal-slows-slices.md): After a removal, one ingest node's receptions reached the scorer 2 s late, for good
 - [remove-closes-last-feed](remove-closes-last-feed.md): A removal and one dead machine left no address that took feeders
@@ -530,6 +539,7 @@ For each, a test stages two worlds that give the same bytes.
 - [report-disagrees](report-disagrees.md): A report disagreed with its own rows and with its event's page
 - [report-gives-old-level](report-gives-old-level.md): A report gave a flight's level from before the jam
 - [rerouted-feeds-hide-jump](rerouted-feeds-hide-jump.md): With no counters, feeds that had caught up hid a jump
+- [rescore-calls-given-up-gone](rescore-calls-given-up-gone.md): `rescore` called real incidents `gone`, where a segment had been given up
 - [rescore-reads-the-past-wrongly](rescore-reads-the-past-wrongly.md): `rescore` read the past with today's facts
 - [resent-second-takes-second-seq](resent-second-takes-second-seq.md): Frames that one stream sent again got second verdicts
 - [reserve-leaks-away](reserve-leaks-away.md): A full disk's reserve leaked away, and the node then read into memory
@@ -606,6 +616,7 @@ For each, a test stages two worlds that give the same bytes.
 - [shrink-strands-archive](shrink-strands-archive.md): Removals that overlapped stopped all three archivers of a segment before it was copied
 - [side-job-ends-scorer](side-job-ends-scorer.md): An error in a metric, in tracing or in training ended a shard's writer
 - [side-job-stops-alerts](side-job-stops-alerts.md): An error beside the alerts ended the dispatcher, or dropped a spell in silence
+- [sifted-backlog-invents-spells](sifted-backlog-invents-spells.md): A sifted backlog joined or invented spells of no fix
 - [signal-fractions-become-unknown](signal-fractions-become-unknown.md): Signal levels from 0 to 1 were read as unknown
 - [signed-out-falls-silent](signed-out-falls-silent.md): A console that was signed out fell silent
 - [silence-counts-as-recovery](silence-counts-as-recovery.md): Victims that were next heard sound, far away, ended their event
@@ -658,6 +669,7 @@ For each, a test stages two worlds that give the same bytes.
 - [stalled-copy-is-behind-for-ever](stalled-copy-is-behind-for-ever.md): A replica that had everything was called behind for ever
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
+- [starved-survivor](starved-survivor.md): Beside a lost data centre, one starved ingest node made everybody `delayed`
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`
 - [status-says-on-time](status-says-on-time.md): A cut from a few feeders, or a long one, showed in no status
 - [step-in-stall-says-sent](step-in-stall-says-sent.md): A counter that steps during a stall can give a wrong time with the basis `sent`
@@ -681,6 +693,7 @@ For each, a test stages two worlds that give the same bytes.
 - [stuck-counter-export-drops](stuck-counter-export-drops.md): `export` dropped repeats from a receiver whose counter is stuck
 - [stuck-victims-unpaged](stuck-victims-unpaged.md): Victims that stayed spoofed had no page once their event had ended
 - [swap-doubles-ingest](swap-doubles-ingest.md): Exchanging a machine left two ingest nodes on one
+- [taken-back-says-on-time](taken-back-says-on-time.md): Statuses said on time before a machine that was taken back had written its log
 - [takeover-waits-for-dispatcher](takeover-waits-for-dispatcher.md): With a fleet of callsigns, a scorer's takeover waited for the dispatcher's whole state
 - [thin-return-is-late](thin-return-is-late.md): When a thinly heard spoof ended, prompt messages got late verdicts
 - [thin-survey-convicts](thin-survey-convicts.md): In a thin network whose sites are kilometres out, the survey was late or too sure
@@ -706,6 +719,7 @@ For each, a test stages two worlds that give the same bytes.
 - [twin-fits-old-track](twin-fits-old-track.md): One pair of clocks took a second aircraft on an address for a jump
 - [two-bad-fixes-convict](two-bad-fixes-convict.md): Two bad fixes in one stall opened an incident
 - [two-connections-lose](two-connections-lose.md): Two connections could lose receptions
+- [two-empty-disks-elect-a-leader](two-empty-disks-elect-a-leader.md): Two emptied servers of three could elect an empty leader, and the cluster then stayed down
 - [two-exports-hang](two-exports-hang.md): Of two exports of a stopped folder, one hung for good
 - [two-feeders-hide-spoof](two-feeders-hide-spoof.md): Feeders that report false positions can hide a thinly heard jump
 - [two-filters-hide-spoof](two-filters-hide-spoof.md): Two filters together hid a confirmed spoof
@@ -740,6 +754,7 @@ For each, a test stages two worlds that give the same bytes.
 - [upgrade-unplaces-jammed](upgrade-unplaces-jammed.md): A change of engine forgot when and where each fix was lost
 - [uptime-taken-for-queue](uptime-taken-for-queue.md): A receiver that restarted as it redialled had its verdicts dated days early
 - [verdict-names-other-message](verdict-names-other-message.md): A frozen aircraft's verdict named copies of other sendings
+- [version-0-intent-read-as-nacp](version-0-intent-read-as-nacp.md): A version 0 transponder's type code 29 was read as a NACp
 - [views-trust-damaged-copy](views-trust-damaged-copy.md): `views` took a damaged copy of a segment, and silently lacked its rows
 - [volunteers-record-erased](volunteers-record-erased.md): A volunteer's page lost its record, or showed what no longer held
 - [waiting-copy-lost](waiting-copy-lost.md): A crash can cost more than the last second of what one connection alone brought
