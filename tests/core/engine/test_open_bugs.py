@@ -49,8 +49,9 @@ def test_three_hearers_points_are_inside_their_radius_while_a_vouched_clock_drif
     assert_inside(3, "drifts", ALL_DIRECT, 0)
 
 
-# Not strict, since 25 minutes of learning can end otherwise on another processor.
-@pytest.mark.xfail(reason="honest-drifts-alerted", raises=AssertionError)
-def test_a_thin_coast_with_young_and_slipping_clocks_has_no_false_incident():
-    grade, _ = unkind.run(None, unkind.trial_of("thin-coasts", 160017))
-    assert not grade.false_incidents
+@is_open("honest-drifts-alerted")
+def test_thin_coasts_with_young_clocks_and_echoes_have_no_false_incident():
+    """Each has one. Minutes of learning can end otherwise on another processor, but not in all."""
+    for world in ("cold-drags", 900077), ("cold-drags", 900128), ("thin-coasts", 160017):
+        grade, _ = unkind.run(None, unkind.trial_of(*world))
+        assert not grade.false_incidents

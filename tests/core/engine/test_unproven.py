@@ -9,12 +9,13 @@ import numpy as np
 import pytest
 
 from benchmarks import unkind
+from skywatch.base.geo import LIGHT_M_S
 from skywatch.core.engine.judging.timing.ranges import RANGE
 from skywatch.core.engine.judging.timing.seams import allow_for_clocks
-from tests.core.engine.stage import Stage, cruise
+from tests.core.engine.stage import T0, Stage, cruise, passing_by
+from tests.core.engine.test_accord import among
 
-# Not strict, since three minutes of learning can end otherwise on another processor.
-PARTED = pytest.mark.xfail(reason="cold-drag-is-clean", raises=AssertionError)
+DRAG_M_S = 30
 
 
 @pytest.mark.parametrize(
@@ -23,13 +24,31 @@ PARTED = pytest.mark.xfail(reason="cold-drag-is-clean", raises=AssertionError)
         pytest.param(190130, id="the survey follows the drag"),
         pytest.param(190016, id="the clocks follow it, and misfit their teachers"),
         pytest.param(90, id="a claim is out by what they show and what they were taught"),
-        pytest.param(720277, id="two groups part at the gap between them", marks=PARTED),
+        pytest.param(720277, id="two groups part at the gap between them"),
     ],
 )
 def test_a_coast_that_is_dragged_from_the_start_is_never_clean_beyond_its_resolution(seed):
     grade, _ = unkind.run(None, unkind.trial_of("cold-drags", seed))
     assert not grade.counts["false_clean"]
     assert grade.counts["honest_clean"] > 0.3 * grade.counts["honest"]
+
+
+def test_nor_is_a_sparser_one_whose_groups_part_by_6_km_though_each_is_well_taught():
+    grade, _ = unkind.run(None, unkind.trial_of("cold-drags", 900164))
+    assert not grade.counts["false_clean"]
+    assert grade.counts["honest_clean"] > 0.2 * grade.counts["honest"]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_clocks_that_follow_a_drag_across_a_gap_between_sites_do_not_make_it_clean(seed):
+    inland_km = np.random.default_rng(seed).uniform(40, 140, 7)
+    stage = among(*zip(inland_km, (-330, -250, -170, -90, 190, 260, 330), strict=True))
+    for t in np.arange(0, 100, 0.5):
+        stage.clock_errors_s[4:7] = -1.75 * DRAG_M_S * t / LIGHT_M_S
+        stage.send(t, passing_by(0, 1e-3 * DRAG_M_S * t)(t), passing_by(0, 0)(t), range(7))
+    clean = [verdict for verdict in stage.run() if verdict["verdict"] == "clean"]
+    assert len(clean) > 100
+    assert all(1e3 * v["resolution_km"] > DRAG_M_S * (v["time"] - T0) for v in clean)
 
 
 @pytest.mark.parametrize(
@@ -41,7 +60,7 @@ def test_a_site_that_is_listed_far_out_convicts_nobody(family, seed):
     assert grade.counts["true_incidents"]
 
 
-@pytest.mark.xfail(reason="dragged-teacher-convicts", raises=AssertionError)  # nor is this strict
+@pytest.mark.xfail(reason="dragged-teacher-convicts", strict=True, raises=AssertionError)
 def test_a_sparse_coast_that_is_dragged_from_the_start_convicts_no_honest_aircraft():
     grade, _ = unkind.run(None, unkind.trial_of("cold-drags", 720145))
     assert not grade.false_incidents
@@ -58,9 +77,11 @@ def test_a_chain_of_clocks_passes_on_all_of_an_offset_across_it():
 MISSED = pytest.mark.xfail(reason="thin-start-spoof-unalerted", strict=True, raises=AssertionError)
 
 
-@pytest.mark.parametrize("doubt_m", [100, pytest.param(1000, marks=MISSED)])
-def test_an_aircraft_that_enters_far_out_is_alerted_by_three_hearers(doubt_m):
+@pytest.mark.parametrize(
+    "doubts_m", [(100, 100), (100, 2000), (2000, 100), pytest.param((1000, 1000), marks=MISSED)]
+)
+def test_an_aircraft_that_enters_far_out_is_alerted_by_three_hearers(doubts_m):
     stage = Stage()
-    stage.model.clocks["site_m2"][:, [0, 2]] = doubt_m**2
+    stage.model.clocks["site_m2"][:, [0, 2]] = np.square(doubts_m)
     stage.fly(0, 40, partial(cruise, north_km=100), by=[0, 3, 6]).run()
     assert stage.incidents

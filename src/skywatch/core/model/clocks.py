@@ -78,8 +78,6 @@ _MAY_HAVE_SLIPPED = 0.1  # a chance. No sigma covers a step, which may be of any
 UNTRIED_SITE_M = 2000.0
 """One sigma, of a site that no traffic has confirmed."""
 
-_DOUBTED_SITE_M = 500.0
-
 ECHO_M2 = 600.0**2
 """Added to the variance of a copy from a bearing that is known to echo."""
 
@@ -224,12 +222,6 @@ def site_variance_m2(site_m2: Array, east: float, north: float, up: float) -> fl
     """
     level_m2 = east * (east * site_m2[0] + 2.0 * north * site_m2[1]) + north * north * site_m2[2]
     return float(max(level_m2, 0.0) + up * up * site_m2[3])
-
-
-@inner
-def is_site_doubted(clock: Record) -> bool:
-    """Whether the traffic so far would let its site be a kilometre out."""
-    return bool(clock.site_m2[0] + clock.site_m2[2] > _DOUBTED_SITE_M * _DOUBTED_SITE_M)
 
 
 @inner

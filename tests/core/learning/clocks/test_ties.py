@@ -61,10 +61,6 @@ def test_clocks_that_learn_from_a_ninth_of_the_aircraft_alert_none_of_the_rest()
     assert np.count_nonzero(found.stated_m < 300) > 0.4 * found.pairs
 
 
-# Not strict, since the pair is 2% beyond the limit and another processor may round otherwise.
-UNDERSTATED = pytest.mark.xfail(reason="starved-clock-understates", raises=AssertionError)
-
-
-@pytest.mark.parametrize("seed", [pytest.param(4, marks=UNDERSTATED), 5])
+@pytest.mark.parametrize("seed", [4, 5])
 def test_clocks_that_learn_from_a_ninth_of_the_aircraft_understate_no_error(seed):
     assert not taught_by_a_ninth(seed).understated.any()

@@ -18,6 +18,7 @@ from skywatch.core.learning.clocks.tracks import (
     site_error_m,
     vouched_at,
 )
+from skywatch.core.learning.clocks.watch import WARY_M
 from skywatch.core.learning.clocks.window import point_of
 from skywatch.core.model.clocks import ClockState
 
@@ -154,8 +155,9 @@ def _describe(track: Record, now: float, clock: Record) -> None:
     wander_m2_s3 = max(track.wander_m2_s3, _RESTLESS_M2_S3 * youth)
     clock.wander_m_s = 1.5 * math.sqrt(track.rate_m2_s2 + wander_m2_s3 * coasted_s / 3.0)
     # Young neighbours can share a wrong rate that two aircraft do not show, whoever places them.
+    # One aircraft that alone joins them to the rest can take up all that its claim is allowed.
     run_m = clock.wander_m_s * (clock.vouched - track.vouched[VOUCHERS - 1])
-    led_m = max(_led_m(track), youth * min(run_m, _HONESTLY_LED_M))
+    led_m = max(_led_m(track), youth * min(run_m, WARY_M))
     lasting_m2 = line_variance_m2(track, min(now, clock.vouched + 2.0)) + track.lag_m**2
     lasting_m2 += site_error_m(track) ** 2
     clock.bias_m = math.sqrt(lasting_m2 + led_m**2 + _LEAST_BIAS_M**2)

@@ -17,7 +17,7 @@ from typing import Final
 import numpy as np
 
 from skywatch.base.jit import Array, Record, inner
-from skywatch.core.engine.judging.timing.ranges import solve
+from skywatch.core.engine.judging.timing.ranges import solve, weakest
 from skywatch.core.model.clocks import SECTORS
 
 VANTAGE = np.dtype(
@@ -130,7 +130,7 @@ def describe(vantage: Record, noise_m: float, clock: Record) -> None:
     passes_m = min(max(_BEYOND_MISFIT * misfit_m, _LEAST_UNNOTICED_M), _UNNOTICED_M)
     unnoticed_m = math.hypot(passes_m, _UNNOTICED_SIGMAS * noise_m)
     unnoticed_m += _MISFIT_GAIN * max(misfit_m - _UNNOTICED_M, 0.0)
-    spread = _least_spread(vantage.ee, vantage.en, vantage.nn)
+    spread = math.sqrt(weakest(vantage.ee, vantage.en, vantage.nn))
     clock.hidden_m = min(unnoticed_m / spread, _MOST_HIDDEN_M)
 
 
@@ -143,8 +143,3 @@ def take_up(vantage: Record, clock: Record) -> None:
     vantage.ur = clock.sunk_m * (vantage.uu + _ANY_HEIGHT_M**-2)
     unnoticed_m = math.hypot(_UNNOTICED_M, _UNNOTICED_SIGMAS * clock.noise_m)
     vantage.ee = vantage.nn = min(unnoticed_m / (clock.hidden_m + 1.0), 1.0) ** 2
-
-
-@inner
-def _least_spread(ee: float, en: float, nn: float) -> float:
-    return math.sqrt(max(0.5 * (ee + nn) - math.hypot(0.5 * (ee - nn), en), 1e-12))

@@ -48,7 +48,7 @@ _ALARM_NATS: Final = 12.5
 _MOST_NATS: Final = 3.2  # from one ordinary copy, so that it takes four to raise the alarm
 _TELLING_M: Final = 250.0  # the others must fix the time this well for a copy to vouch
 _TELLING_LOCATED_M: Final = 600.0  # in a siege there is nothing better
-_WARY_M: Final = 400.0  # the error allowed to every claim that corrects a clock
+WARY_M: Final = 400.0  # the error allowed to every claim that corrects a clock
 _OUTLIER_MEMORY: Final = 128.0  # copies
 _PLACED_M, _ANY_HEIGHT_M = 60.0, 3000.0  # so that only a clear fault leaves no place
 _STALE_S: Final = 1.0
@@ -84,7 +84,7 @@ def watch(
             fit = agree(message, present, message.basis == Basis.BELIEVED.value)
             if fit.agreeing:
                 message.support = _support(tracks, present, fit)
-                wary = refit(present, fit, _WARY_M)
+                wary = refit(present, fit, WARY_M)
                 note_dissent(tracks, message, present, fit)
                 _judge(tracks, message, present, fit, wary)
                 add_terms(terms[count:], unknowns, present, wary, message.time)

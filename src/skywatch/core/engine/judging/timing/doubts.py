@@ -7,17 +7,16 @@ aircraft that is being judged, so it is worked out here, for ranges that are alr
 import math
 
 from skywatch.base.exact import atan2_degrees
-from skywatch.base.geo import EQUATOR_RADIUS_M, dot, minus
+from skywatch.base.geo import EQUATOR_RADIUS_M
 from skywatch.base.jit import inner
 from skywatch.base.rows import Rows
-from skywatch.core.engine.judging.timing.ranges import Range, swap
+from skywatch.core.engine.judging.timing.ranges import Range, between_m2, swap, weakest
 from skywatch.core.model.clocks import (
     BEARINGS,
     ECHO_M2,
     SECTORS,
     Proof,
     is_echoed,
-    is_site_doubted,
     site_variance_m2,
 )
 
@@ -25,6 +24,9 @@ _HALF_SECTOR = math.pi / SECTORS
 _TOWN_M, _TOWN_SHARE = 30e3, 0.25  # the second of the distance between its furthest hearers
 _USUALLY_SUNK_M, _SUNK_GAIN = 400.0, 2.0  # the estimate falls short, as misfits pass for noise
 _FURTHEST_HORIZON_M, _MOST_DUCTED_M = 500e3, 250.0
+_DOUBTED_M2 = 500.0**2  # the traffic so far would let such a site be a kilometre out
+_HELD_M2 = 200.0**2  # in the direction that the traffic shows best
+_PASSING_M = 20e3  # an aircraft that is nearer such a listing may be beyond the true site
 LASTING = 2.0  # on a variance that every message repeats, as the window expects most to average
 
 
@@ -71,15 +73,18 @@ def allow_for_heights(ranges: Rows[Range], count: int) -> None:
 
 
 @inner
-def known_sites_first(ranges: Rows[Range], count: int) -> int:
+def known_sites_first(ranges: Rows[Range], count: int, roughly: bool) -> int:
     """Put the ranges whose sites the survey doubts last. Counts the others.
 
     Such a site may be any distance out, for only its listing keeps its covariance small. Its clock
-    takes up the error towards one aircraft, and a second leaves it anywhere along a curve.
+    takes up the error towards one aircraft, and a second leaves it anywhere along a curve. But
+    a far site leaves that curve as they fly on, so one that keeps close to it is known `roughly`.
     """
     known = count
     for index in range(count - 1, -1, -1):
-        if is_site_doubted(ranges[index].clock):
+        site_m2, is_clear = ranges[index].clock.site_m2, ranges[index].distance_m > _PASSING_M
+        is_held = weakest(site_m2[0], site_m2[1], site_m2[2]) < _HELD_M2
+        if site_m2[0] + site_m2[2] > _DOUBTED_M2 and not (roughly and is_held and is_clear):
             known -= 1
             swap(ranges, index, known)
     return known
@@ -107,7 +112,7 @@ def _town_m2(ranges: Rows[Range]) -> float:
     widest_m2, share = 1.0, _TOWN_SHARE * _TOWN_SHARE
     for index, entry in enumerate(ranges):
         for other in ranges[:index]:
-            widest_m2 = max(widest_m2, _between_m2(entry, other))
+            widest_m2 = max(widest_m2, between_m2(entry, other))
         if share * widest_m2 >= _TOWN_M * _TOWN_M:
             return _TOWN_M * _TOWN_M
     return share * widest_m2
@@ -118,7 +123,7 @@ def _count_towns(ranges: Rows[Range], town_m2: float) -> None:
     for index, entry in enumerate(ranges):
         town = 0.0
         for other in ranges[:index]:
-            nearness = max(1.0 - _between_m2(entry, other) / town_m2, 0.0)
+            nearness = max(1.0 - between_m2(entry, other) / town_m2, 0.0)
             town, other.town = town + nearness, other.town + nearness
         entry.town = town + 1.0
 
@@ -127,12 +132,6 @@ def _count_towns(ranges: Rows[Range], town_m2: float) -> None:
 def _echoes(town: float, count: int) -> float:
     """How many others repeat its error. That matters only against receivers out of town."""
     return (town - 1.0) * min(2.0 * (1.0 - town / count), 1.0)
-
-
-@inner
-def _between_m2(one: Range, two: Range) -> float:
-    line = minus((one.x, one.y, one.z), (two.x, two.y, two.z))
-    return dot(line, line)
 
 
 @inner

@@ -12,7 +12,7 @@ import math
 from typing import TYPE_CHECKING, Annotated
 
 from skywatch.base.jit import inner
-from skywatch.base.rows import Float32, Float64, Row, Rows, dtype_of
+from skywatch.base.rows import Float32, Float64, Row, Rows
 from skywatch.core.engine.judging.timing import errors
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.honest import is_barometric
@@ -33,9 +33,6 @@ class Altitude(Row):
     is_barometric: bool
 
 
-ALTITUDE = dtype_of(Altitude)
-
-
 class Height(Row):
     """What its arrival times say."""
 
@@ -49,8 +46,6 @@ class Height(Row):
     information: Annotated[Rows[Float32], 2]
     pull: Annotated[Rows[Float32], 2]
 
-
-HEIGHT = dtype_of(Height)
 
 _ALL, _REST = 0, 1
 _MEMORY_S = 8.0

@@ -3,7 +3,7 @@
 import math
 
 from skywatch.base.jit import inner
-from skywatch.base.rows import Float32, Row, Rows, dtype_of
+from skywatch.base.rows import Float32, Row, Rows
 from skywatch.core.engine.judging.timing.ranges import Range
 
 
@@ -17,8 +17,6 @@ class Layout(Row):
     nn: Float32
     noise_m2: Float32
 
-
-LAYOUT = dtype_of(Layout)
 
 _IN_LINE_M = 2000.0  # root mean square. An offset of the image can make up for this much.
 _IN_LINE_SIGMAS = 30.0  # noisy clocks miss more

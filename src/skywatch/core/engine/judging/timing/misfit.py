@@ -7,7 +7,6 @@ began suddenly. Any three ranges meet somewhere, so it also notes whether four o
 import math
 from typing import Annotated, NamedTuple
 
-from skywatch.base.geo import distance_m
 from skywatch.base.jit import inner
 from skywatch.base.rows import Float32, Float64, Int8, Int16, Row, Rows
 from skywatch.core.engine.judging.timing import errors, honest
@@ -76,7 +75,7 @@ def gap(ranges: Rows[Range], count: int, east_m: float, north_m: float) -> Gap:
     late_m = errors.echo_m(top.clock, top.east, top.north)
     early_m = errors.echo_m(bottom.clock, bottom.east, bottom.north)
     least_m = max(late_m + early_m, _LEAST_WIDE_M) + errors.roughness_m(top, bottom)
-    baseline_m = distance_m((top.x, top.y, top.z), (bottom.x, bottom.y, bottom.z))
+    baseline_m = math.sqrt(rg.between_m2(top, bottom))
     possible = abs(top.range_m - bottom.range_m) < baseline_m + errors.ECHO_M + noise_m
     wide_m = possible * max(gap_m - least_m - noise_m, 0.0)
     return Gap(gap_m, gap_m > max(late_m, early_m) + noise_m, wide_m)

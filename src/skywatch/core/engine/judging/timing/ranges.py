@@ -49,6 +49,7 @@ class Range(Row):
     tilt_m: Float64  # what one sigma of height adds to it
     rival_chi2: Float64  # left by another place, without this range
     town: Float64  # how many of the ranges are from near its site, itself included
+    nearest_m2: Float64  # for `seams` to work in
     receiver: Int64
     clock: Annotated[Record, CLOCK]
 
@@ -184,8 +185,7 @@ def _has_stepped(entry: Range, ranges: Rows[Range]) -> bool:
     """Whether it is further from half of the ranges than any place could explain."""
     impossible = 0
     for other in ranges:
-        baseline = minus((entry.x, entry.y, entry.z), (other.x, other.y, other.z))
-        beyond_m = abs(entry.range_m - other.range_m) - math.sqrt(dot(baseline, baseline))
+        beyond_m = abs(entry.range_m - other.range_m) - math.sqrt(between_m2(entry, other))
         impossible += beyond_m > _STEP_SIGMAS * math.sqrt(entry.variance_m2 + other.variance_m2)
     return 2 * impossible >= len(ranges)
 
@@ -256,6 +256,12 @@ def unbent_m(seen_m: float, range_m: float) -> float:
 
 
 @inner
+def between_m2(one: Range, two: Range) -> float:
+    line = minus((one.x, one.y, one.z), (two.x, two.y, two.z))
+    return dot(line, line)
+
+
+@inner
 def apart_m2(a: Range, b: Range) -> float:
     """The variance of the difference between two aimed ranges."""
     tilt_m = a.tilt_m - b.tilt_m
@@ -303,6 +309,19 @@ def share(ranges: Rows[Range], index: int, centre: Centre) -> Sums:
 
 
 @inner
+def joint_share(ranges: Rows[Range], members: int, centre: Centre) -> Sums:
+    """What the total would lose if these ranges, a bit for each, could all be out alike."""
+    weight = east = north = residual_m = tilt_m = 0.0
+    for index, entry in enumerate(ranges):
+        e, n, r, _ = against_others(ranges, index, centre)
+        w = entry.weight * (members >> index & 1)
+        east, north, residual_m = east + w * e, north + w * n, residual_m + w * r
+        weight, tilt_m = weight + w, tilt_m + w * (entry.tilt_m - centre[4])
+    seen = weight - weight * weight / centre[0] - tilt_m * tilt_m / centre[5]
+    return term(east, north, residual_m, 1.0 / seen)
+
+
+@inner
 def against_others(
     ranges: Rows[Range], index: int, centre: Centre
 ) -> tuple[float, float, float, float]:
@@ -342,9 +361,14 @@ def solve(sums: Sums, prior_m2: float) -> tuple[float, float, float]:
 @inner
 def blur_m2(sums: Sums) -> float:
     """The variance of the offset in the direction that the receivers see worst."""
-    half = 0.5 * (sums[0] - sums[2])
-    weakest = 0.5 * (sums[0] + sums[2]) - math.sqrt(half * half + sums[1] * sums[1])
-    return 1.0 / max(weakest, 1e-12)
+    return 1.0 / weakest(sums[0], sums[1], sums[2])
+
+
+@inner
+def weakest(ee: float, en: float, nn: float) -> float:
+    """The smaller eigenvalue of a symmetric matrix over east and north."""
+    half = 0.5 * (ee - nn)
+    return max(0.5 * (ee + nn) - math.sqrt(half * half + en * en), 1e-12)
 
 
 @inner

@@ -87,7 +87,7 @@ def weigh(
     doubts.allow_for_ducts(ranges, count)
     track.vertical_resolution_m = math.inf
     if honest.is_barometric(body) and not track.allowed_m:
-        sure = doubts.known_sites_first(ranges, seams.tied_first(ranges, count))
+        sure = doubts.known_sites_first(ranges, seams.tied_first(ranges, count), roughly=False)
         too_high_m = height.weigh(track, ranges, sure, time)
         track.vertical_resolution_m = height.resolution_m(track, time)
     timed = count
@@ -181,7 +181,8 @@ def _case_of(
     accusers = dissent.accusers(ranges[:count], disc) if _awaits_confirming(track) else 0
     is_vouched, vouched_wide_m = misfit.on_vouched_clocks(run, ranges, count, disc)
     site_m = errors.wrong_site_m(ranges, count, window.swing(track.window, ranges, count))
-    known = _known_sites_against(ranges, count, disc)
+    known = _known_sites_against(ranges, count, disc, roughly=False)
+    roughly_known = known or _known_sites_against(ranges, count, disc, roughly=True)
     doubtful = known < min(count, _KNOWN_SITES) and gap.metres < errors.UNTRIED_SITE_M
     agreeing = truth.locate(track, claim, place, ranges, count, height_m)  # it aims them elsewhere
     is_located = agreeing >= max(5, count - count // 8)
@@ -211,7 +212,7 @@ def _case_of(
         may_be_seam=may_be_seam,
         taught_m=float(track.window.blind_m) * (not track.growing),
         may_be_slip=errors.any_slips_often(ranges[:count]),
-        may_be_far_sites=not known,
+        may_be_far_sites=not roughly_known,
         needs_doubted_site=doubtful,
         is_unfeigned=misfit.is_unfeigned(run),
     )
@@ -223,9 +224,9 @@ def _awaits_confirming(track: Track) -> bool:
 
 
 @inner
-def _known_sites_against(ranges: Rows[Range], count: int, disc: honest.Disc) -> int:
+def _known_sites_against(ranges: Rows[Range], count: int, disc: honest.Disc, roughly: bool) -> int:
     """How many of the sites are known, if those contradict the claim by themselves. Else 0."""
-    known = doubts.known_sites_first(ranges, count)
+    known = doubts.known_sites_first(ranges, count, roughly)
     if known < 2:
         return 0
     sums = rg.total(ranges, known)[0]

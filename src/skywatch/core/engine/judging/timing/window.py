@@ -2,7 +2,7 @@
 
 The window keeps the fading total of its messages' sums, and what each receiver added to it. Every
 conclusion is the weakest of those reached with one receiver left out, so no single receiver can
-make a track look either right or wrong.
+make a track look either right or wrong. Nor can one link between two groups make it look right.
 """
 
 import math
@@ -10,14 +10,15 @@ from typing import Annotated
 
 from skywatch.base.geo import Point, distance_m
 from skywatch.base.jit import Array, Record, inner
-from skywatch.base.rows import Float32, Float64, Grid, Int32, Row, Rows, dtype_of
-from skywatch.core.engine.judging.timing import honest, mirror
+from skywatch.base.rows import Float32, Float64, Grid, Int32, Row, Rows
+from skywatch.core.engine.judging.timing import honest, mirror, seams
 from skywatch.core.engine.judging.timing import ranges as rg
 from skywatch.core.engine.judging.timing.honest import FREE_M2
 from skywatch.core.engine.judging.timing.mirror import Layout
 from skywatch.core.engine.judging.timing.ranges import Range
 
 _LINKS = 10
+_GAP = 1 + _LINKS  # the row for what is seen only across a wide gap between sites
 
 
 class Window(Row):
@@ -27,7 +28,7 @@ class Window(Row):
     blind_m: Float32  # the error that its clocks could have been taught
     blindest_m: Float32  # the same, if it lies the way that they see worst
     layout: Layout
-    sums: Annotated[Grid[Float64], 1 + _LINKS, 7]  # the total, then each receiver's share
+    sums: Annotated[Grid[Float64], 2 + _LINKS, 7]  # the total, each receiver's share, `_GAP`
     receivers: Annotated[Rows[Int32], 1 + _LINKS]  # plus one, so that 0 is a free row
     backs_s: Annotated[
         Rows[Float32], 1 + _LINKS
@@ -36,8 +37,6 @@ class Window(Row):
         Grid[Float32], 1 + _LINKS, 2
     ]  # the direction from each when it last did so closely
 
-
-WINDOW = dtype_of(Window)
 
 MEMORY_S = 3.0
 WAVERING = 0.6
@@ -49,6 +48,7 @@ _SHIFTED_CHI2 = 14.0
 # For an error to be over the least that is spoofing, and not only seem so.
 _STEADY_CHI2 = 5.0
 _WITHOUT_ONE_CHI2 = 0.2  # the least of ten estimates has a margin already
+_ENOUGH_FREEDOM = 0.9  # one difference between ranges, which may have faded a little
 _CLOSE_M = 200.0
 _FEW_HEARERS = 3
 
@@ -76,11 +76,15 @@ def absorb(
     window.blindest_m += newness * (blind_m[1] - window.blindest_m)
     for row in range(1 + _LINKS):
         window.backs_s[row] -= step_s
+    for row in range(2 + _LINKS):
         for column in range(7):
             window.sums[row, column] *= fade
     mirror.note(window.layout, ranges, count, newness)
     loudness = _loudness(sums, honest_chi2)
     _add(window, 0, sums, loudness)
+    side = seams.before_gap(ranges)
+    if side:
+        _add(window, _GAP, rg.joint_share(ranges, side, centre), loudness)
     # Without a receiver, its misfit should hush no other's. But of only three, two could feign it.
     hushed = loudness < 1.0 and count > 2 and max(count, _present(window)) > _FEW_HEARERS
     taken = 0
@@ -116,7 +120,7 @@ def back(window: Window, ranges: Rows[Range], count: int) -> None:
 
 @inner
 def forget(window: Window) -> None:
-    for row in range(1 + _LINKS):
+    for row in range(2 + _LINKS):
         for column in range(7):
             window.sums[row, column] = 0.0
 
@@ -131,19 +135,21 @@ def with_blindness(window: Window, near: honest.Disc) -> honest.Disc:
 def assess(window: Window, disc: honest.Disc, near: honest.Disc) -> tuple[float, float, float]:
     """The case against the claim (1 is decisive) of all receivers, and of all but any one.
 
-    Last comes the error that they rule out, also without any one. An honest aircraft is in `disc`,
-    and one that is `near` its claim is too little out to be called spoofed.
+    Last comes the error that they rule out, also without any one or the widest gap. An honest
+    aircraft is in `disc`, and one that is `near` its claim is too little out to be called spoofed.
     """
     inflation, whole = _inflation(window), _row(window, 0)
     together, beyond, _ = _case(whole, inflation, disc, near, window.blindest_m)
     enough = beyond / _STEADY_CHI2
     together = min(together, enough)
-    against, resolution_m = math.inf, 0.0
+    against, resolution_m, sums = math.inf, math.inf, rg.add(whole, _row(window, _GAP), -1.0)
+    if sums[6] >= _ENOUGH_FREEDOM:
+        resolution_m = _case(sums, inflation, disc, near, window.blindest_m)[2]
     for row in range(1, 1 + _LINKS):
         if not window.receivers[row]:
             continue
         sums = rg.add(whole, _row(window, row), -1.0)
-        if sums[6] < 0.9:
+        if sums[6] < _ENOUGH_FREEDOM:
             return together, 0.0, math.inf
         case, beyond, seen_m = _case(sums, inflation, disc, near, window.blindest_m)
         case = min(case, enough, beyond / _WITHOUT_ONE_CHI2)
