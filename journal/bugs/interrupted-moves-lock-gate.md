@@ -51,5 +51,8 @@ If too few others can have that entry for it to have been committed, the gate se
 **The limit.** One other member has the addition, and the added replica has more after it. Either that member is the old disk, and nothing was committed, or a third is, which led, stored a removal, and committed with the added one alone.
 The reports are the same, and JetStream will not let the added one stand, so the lane waits. The first model, whose histories are all of this kind, did that in 4 of 15,000 runs.
 
+The group of all servers has the same limit, if the leader that adds a fifth is removed in that instant and the power then fails. The second model waited so once in 60,000 runs, and lanes went on.
+We tried setting that addition aside, since nothing follows it and the server would be added again. The next 60,000 runs found the other world, where it had been committed, so we took that out. test_growing.py has both worlds.
+
 **Tests.** In tests/storage/log/test_admission_moving.py, `test_every_server_gets_in_unless_an_addition_may_have_been_committed` allows no other wait, and `test_such_an_addition_must_be_waited_for` has the two worlds.
 test_withholding.py has voting alone, and `test_all_get_in_though_only_the_added_replica_knows_of_a_move` in test_moving.py the real servers.

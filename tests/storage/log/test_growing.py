@@ -1,6 +1,7 @@
 """The gate's rule while a cluster grows and shrinks, and machines come back on old folders."""
 
 from collections import Counter
+from contextlib import nullcontext
 
 import pytest
 
@@ -9,7 +10,8 @@ from skywatch.storage.log.server import membership, standstill
 from skywatch.storage.log.server.admission import Admission, Report
 from skywatch.storage.log.server.disk import META
 from skywatch.storage.log.server.files import Position, peer_id
-from tests.storage.log.growing import outcome
+from tests.storage.log.growing import Folder, Plan, World, end_of, outcome
+from tests.storage.log.machines import Lost
 from tests.storage.log.test_simulation import plant
 
 
@@ -63,3 +65,20 @@ def test_two_of_four_servers_vouch_for_no_third():
     voters, ends = {META: frozenset("abcd")}, {META: Position(1, 5)}
     reports = {name: Report("", ends, id=name, voters=voters) for name in "abc"}
     assert Admission("c").rule(reports | {"d": None}).obstacle.startswith("d to answer")
+
+
+def test_an_addition_that_a_removed_leader_may_have_saved_must_be_waited_for():
+    """B led, added D, and was removed. Either A had that entry too and is an old copy, or not."""
+    before = ((1, frozenset("abce")),) * 2
+    added, worlds = (*before, (1, frozenset("abcde"))), []
+    plan = Plan(2, frozenset("acde"), 3, frozenset("b"))
+    for saved in before, added:
+        world = World(0)
+        world.folders = {name: Folder(plan, {META: before}) for name in "ace"}
+        world.folders["d"], world.saved = Folder(plan, {META: added}), {META: saved}
+        world.withheld = dict.fromkeys("acde", frozenset())
+        worlds.append(reports := {name: world.report(name) for name in "acde"})
+        assert not membership.never_added("d", {META: end_of(added)}.get, reports)
+        with pytest.raises(Lost) if saved == added else nullcontext():
+            assert world.elect(META, "ace")
+    assert worlds[0] == worlds[1]
