@@ -13,6 +13,7 @@ So does any whose own majority has never had a layout that another machine shows
 | danger | what stops it |
 | --- | --- |
 | A removed machine forges a layout. | An unlisted key is believed only if its certificate has a name that the layout has never had. |
+| The holder of the authority's key certifies such a name. | [It must also seal the layout](authority-alone-forges-layout.md) with the password that every folder has. |
 | The second cluster's version overtakes the real one's, and retires real machines. | A layout follows another only if it knows all of that one's machines and removals. |
 | The second cluster's Raft terms are higher, and its log wins. | Routes admit only the keys of servers, and the data is set aside before the new layout is adopted. |
 | Its ingest node remembers another registry under the same numbers. | Everything is set aside, and not storage alone. |

@@ -51,7 +51,7 @@ class Growth:
         return changes.with_keys(layout, {machine.name: [key]})
 
     def config(self, name, layout):
-        return machine_folder(self.folder / name, layout, layout.machine(name), "")
+        return machine_folder(self.folder / name, layout, layout.machine(name), self.old.password)
 
     def note_voters(self, *names):
         group = self.old.folder / "data/storage-0/jetstream/system/_js_/_meta_"
@@ -143,6 +143,18 @@ async def test_a_machine_that_was_removed_is_told_so_and_is_not_believed(growth)
         await removed.peers.ask_machine(growth.machine(1), "/clocks", dict)
         with pytest.raises(SkywatchError, match="removed or replaced"):
             await asyncio.wait_for(hearsay.exchange_layouts(removed), 30)
+
+
+async def test_the_authoritys_key_alone_changes_no_layout(growth):
+    """Its holder certifies a machine with a new name, which says that this one is gone."""
+    forged = growth.certified(changes.with_machine(growth.grown, m4 := growth.machine(4)), m4)
+    forged = settled(changes.relieved(forged, "m1"))
+    added = growth.config("m4", forged)
+    async with answering(growth.config("m1", growth.grown)) as member:
+        for caller in replace(added, password="a guess"), added:
+            async with Supervisors.open(caller) as peers:
+                assert await peers.ask_machine(growth.machine(1), "/layout", Layout, forged)
+            assert bool(member.heard) == (caller is added)
 
 
 async def test_a_machine_that_was_replaced_while_it_ran_ends_even_at_the_same_address(growth):

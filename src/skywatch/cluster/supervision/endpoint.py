@@ -20,7 +20,7 @@ from skywatch.cluster.planning.certificates import key_id_in, name_in
 from skywatch.cluster.registry import token_digest
 from skywatch.cluster.supervision import credentials
 from skywatch.cluster.supervision.metrics import metrics_page
-from skywatch.cluster.supervision.peers import MARK_HEADER
+from skywatch.cluster.supervision.peers import MARK_HEADER, SEAL_HEADER, seal
 from skywatch.cluster.supervision.survey import Survey
 
 DYING_S: Final = 1.0
@@ -62,12 +62,14 @@ class _Handlers:
         return _json(self._survey.timekeeper.read())
 
     async def layout(self, request: web.Request) -> web.Response:
-        """A caller may bring its own, if it is a member or has been certified since this layout."""
-        own = self._survey.supervisor.config.layout
+        """A caller may bring its own, if it is a member or has been added since this layout."""
+        own = (config := self._survey.supervisor.config).layout
         if request.method == "POST" and (certificate := _certificate_of(request)):
             known = {*(machine.name for machine in own.known_machines), *own.removed}
-            if _is_listed(certificate, own) or name_in(certificate) not in known:
-                self._survey.hear(msgspec.json.decode(await request.read(), type=Layout))
+            body, given = await request.read(), request.headers.get(SEAL_HEADER, "")
+            is_sealed = given.isascii() and secrets.compare_digest(given, seal(config, body))
+            if _is_listed(certificate, own) or (is_sealed and name_in(certificate) not in known):
+                self._survey.hear(msgspec.json.decode(body, type=Layout))
         return _json(own)
 
     async def add_mark(self, _request: web.Request, response: web.StreamResponse) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import hmac
 import socket
 from collections.abc import AsyncIterator
 from typing import Final, Literal, Self, TypeVar
@@ -11,7 +12,7 @@ import aiohttp
 import msgspec
 
 from skywatch.base.errors import SkywatchError
-from skywatch.cluster.config import Config, Machine, NodeSpec, Tls
+from skywatch.cluster.config import Config, Machine, NodeSpec
 from skywatch.cluster.health import Clocks
 
 NODE_TIMEOUT_S: Final = 1.0
@@ -19,13 +20,19 @@ MACHINE_TIMEOUT_S: Final = 2.0
 
 MARK_HEADER: Final = "Skywatch-Layout"
 """Every answer has the `mark` of its machine's layout, even one that refuses the caller."""
+SEAL_HEADER: Final = "Skywatch-Seal"
 
 _T = TypeVar("_T")
 
 
+def seal(config: Config, body: bytes) -> str:
+    """Shows that the sender has a machine's folder, and not just the authority's key."""
+    return hmac.digest(config.password.encode(), body, "sha256").hex()
+
+
 class Supervisors:
-    def __init__(self, session: aiohttp.ClientSession, tls: Tls | None) -> None:
-        self._session, self._tls = session, tls
+    def __init__(self, session: aiohttp.ClientSession, config: Config) -> None:
+        self._session, self._config, tls = session, config, config.tls
         self.layout_marks: dict[Machine, str] = {}  # as lately heard; see `hearsay.py`
         self._context = functools.lru_cache(1)(lambda _certificates: tls and tls.client_context())
 
@@ -33,7 +40,7 @@ class Supervisors:
     @contextlib.asynccontextmanager
     async def open(cls, config: Config) -> AsyncIterator[Self]:
         async with aiohttp.ClientSession() as session:
-            yield cls(session, config.tls)
+            yield cls(session, config)
 
     async def ask_machine(
         self, machine: Machine, path: str, kind: type[_T], body: object = None
@@ -49,10 +56,11 @@ class Supervisors:
         self, machine: Machine, method: str, path: str, kind: type[_T], body: object = None
     ) -> _T:
         url, data = f"https://{machine.address(machine.port)}{path}", msgspec.json.encode(body)
+        own, headers = self._config.tls, {SEAL_HEADER: seal(self._config, data)}
         try:
-            tls = self._context(self._tls and self._tls.certificates()) or True
+            tls = self._context(own and own.certificates()) or True
             async with self._session.request(
-                method, url, data=data if body else None, ssl=tls
+                method, url, data=data if body else None, headers=headers, ssl=tls
             ) as response:
                 if path != "/layout" and (mark := response.headers.get(MARK_HEADER)):
                     self.layout_marks[machine] = mark
