@@ -150,9 +150,11 @@ def test_a_spoof_that_takes_two_looks_has_one_incident_with_its_whole_times(hidd
     assert_told(stage, [(40, 275)])
 
 
-def test_a_look_closes_an_incident_whose_aircraft_left_before_its_backlog_came():
-    stage = with_teachers(flight([(40, 60, 150)], [(50, 110, 130)], 110), 150)
-    assert_told(stage, [(40, 60)])
+def test_a_look_closes_no_incident_that_verdicts_opened_and_gives_the_next_spoof_its_own():
+    spoofs = (40, 60, 150), (110, 125, 150)
+    first, second = incidents_of(with_teachers(flight(spoofs, [(50, 165, 180)], 170), 190))
+    assert first == pytest.approx((40, 60, None), abs=2)
+    assert second == pytest.approx((110, 125, "cleared"), abs=2)
 
 
 def test_a_message_that_is_convicted_as_it_arrives_prolongs_no_spoof():

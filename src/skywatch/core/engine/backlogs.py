@@ -122,7 +122,10 @@ def _take(aircraft: Record, past: Episodes, found: Found, issued: float) -> list
     since, until = span_of(found)
     reach = max(found.reach, until + incidents.UNSEEN_S * (not found.ending))
     name = incident_id(address, int(incident["began"])) if incident["began"] else None
-    known_from, known_until = float(incident["spoofed_from"]), float(incident["spoofed_until"])
+    known_from, known_until = (
+        float(incident["spoofed_from"]) or since,
+        float(incident["spoofed_until"]),
+    )
     change = replace(
         IncidentChange(*astuple(found)[: len(IncidentChange.__struct_fields__)]),
         issued=issued,
@@ -135,7 +138,8 @@ def _take(aircraft: Record, past: Episodes, found: Found, issued: float) -> list
             return _widened(replace(change, incident=known[0], ending="cleared"), found, *known[1:])
         if found.told_as:  # it closed under an earlier engine
             return []
-        end = covered_until(int(incident["began"]), known_until, math.inf)
+        over_at = float(incident["closed"]) if incident["closed"] > known_until else math.inf
+        end = covered_until(int(incident["began"]), known_until, over_at)
         if not name or (found.ending and (until < known_from or since > end)):
             is_over = found.ending and (name or not found.is_cut)
             began = incidents.next_began(incident, float(issued)) if is_over else None
@@ -146,7 +150,9 @@ def _take(aircraft: Record, past: Episodes, found: Found, issued: float) -> list
     incidents.widen(incident, since, until)
     changes = _widened(change := replace(change, incident=name), found, known_from, known_until)
     if found.ending and not found.is_cut and until > known_until - _SAME_S:
-        changes.append(_closed(incidents.close(incident, change), found))
+        incident["closed"] = until + incidents.CLEARING_S
+        if not found.told_as:  # what verdicts have convicted, only verdicts clear
+            changes.append(_closed(incidents.close(incident, change), found))
     return changes
 
 

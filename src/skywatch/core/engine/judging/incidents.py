@@ -75,18 +75,12 @@ def follow(
 
 @inner
 def _may_widen(incident: Incident, arrears: Arrears) -> bool:
-    """Whether a look is awaited for the unchecked time before the spoof, or for that after it."""
-    before_s = _unlooked_s(arrears, incident.honest_until, incident.spoofed_from)
-    after_s = _unlooked_s(arrears, incident.spoofed_until, incident.clean_from)
-    return max(before_s, after_s) > HIDES_S and incident.clean_s < CLEARING_S + _AWAITS_S
-
-
-@inner
-def _unlooked_s(arrears: Arrears, since: float, until: float) -> float:
-    """How much of this time is owed a look, or is gathering for one."""
-    owed_s = min(until, arrears.owed_until) - max(since, arrears.owed_since)
-    gathering_s = min(until, arrears.until) - max(since, arrears.since)
-    return float(max(owed_s * (arrears.owed_at > 0), gathering_s * (arrears.began > 0)))
+    """Whether a look is owed for the unchecked time before the spoof, or for that after it."""
+    since, until = arrears.owed_since, arrears.owed_until
+    before_s = min(until, incident.spoofed_from) - max(since, incident.honest_until)
+    after_s = min(until, incident.clean_from) - max(since, incident.spoofed_until)
+    is_owed = arrears.owed_at > 0 and max(before_s, after_s) > HIDES_S
+    return is_owed and incident.clean_s < CLEARING_S + _AWAITS_S
 
 
 @inner
@@ -216,7 +210,7 @@ def close(incident: Record, found: IncidentChange) -> IncidentChange:
     """A second look has seen the open incident end. Returns its finding with what else is known."""
     known = {name: float(incident[name]) or None for name in ("spoofed_from", "spoofed_until")}
     known["largest_offset_km"] = round(float(incident["largest_offset_km"]), 1)
-    incident["began"], incident["closed"] = 0, incident["spoofed_until"] + CLEARING_S
+    incident["began"] = 0
     confidence = "confirmed" if incident["confirmed"] else "unconfirmed"
     return replace(found, confidence=confidence, **known)
 

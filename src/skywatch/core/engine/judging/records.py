@@ -121,7 +121,7 @@ class Incident(sequencing.Alarm):
     spoofed_from: Float64
     spoofed_until: Float64
     covers_from: Float64
-    closed: Float64
+    closed: Float64  # while it is open: when a second look saw it end, if one has
     honest_until: Float64  # of the last clean verdict outside an incident
 
 
