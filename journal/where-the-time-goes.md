@@ -400,3 +400,7 @@ These are of the last run: steady; cut; repair.
 - **Cores.** No role has a hot spot left that we could halve. Four rewrites of [ingest's](ingest-cost.md) failed, and [scorers'](scorer-cost.md) gained a few per cent. Only the learner fell, from 1.2 cores to 0.5.
 
 Not run: 5 million receptions a second, a cut of 40 minutes at full size, two machines that take feeders lost together, and all 2,000 streams reconnecting.
+
+## The fifth table
+
+**The question.** The fourth run left alert streams stalled, a survivor starved, and replicas slow. Each has a cure that was tried on one machine only. Do they hold in the whole, and are verdicts on time while the faster copy fills links that are capped at 3 Gbit/s?
