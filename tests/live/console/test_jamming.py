@@ -9,7 +9,7 @@ from playwright.async_api import expect
 
 from tests.live.console.browser import fly, lone, say
 from tests.live.delivery.outcomes import EAST, WEST, change, lost, verdict
-from tests.live.delivery.test_area_events import AIRPORT, ring
+from tests.live.delivery.test_area_events import AIRPORT, any_way, ring
 from tests.live.gateway.test_no_fix import jam
 from tests.live.gateway.test_warnings import jam_with_traffic
 
@@ -58,7 +58,7 @@ async def test_jamming_alone_can_be_marked_and_found_again_and_alarms_when_it_sp
 async def test_an_events_note_is_shown_on_the_one_that_it_merges_into(opened):
     rig, page = opened
     began = {"spoofed_from": time.time() - 10}
-    apart = ring(5, "opened", (50, 0.5), at=lambda _: (56, 3)) + ring(3, "opened", (50, 9), 10)
+    apart = ring(5, "opened", (50, 0.5), at=any_way) + ring(3, "opened", (50, 9), 10)
     await say(rig, *(replace(each, **began) for each in apart))
     await page.goto("/#token=west")
     await page.locator("article", has_text="3 aircraft").locator("h3 a").click()
