@@ -38,7 +38,7 @@ _BRIEF, _REPEATED = 0.01, 0.1  # for a spell that is brief so far; and for a rec
 _RENAMING_ODDS = 20.0
 _SHARES = np.array([[0.05], [0.2], [0.5]])  # of its victims, on whom a source may have one effect
 _TURNED_UP, _RESUMED, _STEADY = 0.05, 20.0, 100.0  # a known source's odds against a new one's
-_ALIKE = 5.0  # the most that one falsehood adds to those, since two spoofers may share it
+_ALIKE = 20.0  # the most that one falsehood adds to those, since two spoofers may share it
 _LATELY_S, _TOUCHING_KM = 30.0, 60.0
 
 

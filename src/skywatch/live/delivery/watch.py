@@ -204,7 +204,8 @@ class Watch:
         gained = _aircraft(scene, rows)
         self._label(scene, rows, summary.area_event)
         if len(rows) > len(source.members) / 4:
-            self._reaches.pop(source.name, None)
+            for each in self._reaches, self._reviewed:
+                each.pop(source.name, None)
         changes: dict[str, Any] = {
             "issued": now,
             "spoofed_from": float(scene.since[rows].min(initial=summary.spoofed_from)),
