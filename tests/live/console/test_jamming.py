@@ -67,7 +67,7 @@ async def test_an_events_note_is_shown_on_the_one_that_it_merges_into(opened):
     await expect(page.locator("#event q")).to_have_text("tower told")
     await say(rig, *(change(20 + n, "opened", (50, 2.5 + n / 3), at=AIRPORT) for n in range(9)))
     await page.locator("dt:text('Merged into') + dd a").click()
-    await expect(page.locator("#event")).to_contain_text("17 listed here")
+    await expect(page.locator("#event")).to_contain_text("15 listed here, of 17")
     await expect(page.locator("#event q")).to_have_text("tower told")
 
 
