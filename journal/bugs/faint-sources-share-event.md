@@ -12,6 +12,7 @@ An event now goes on while hardly any has recovered in some part of its area. Sl
 
 **A second way to end early.** One aircraft in twenty in an event's area was put down to chance. For a faint source with a wide circle, that was all its victims. Those that were struck as it came on now always count, and an unharmed crossing weighs less.
 
-**Not built.** Splitting an event when the gap shows later. Programs rely on its members staying.
+**Since the [one rule](../one-rule-for-events.md),** an event parts when the gap shows, also if that is later. The staged pair that stood for this limit now gets two events: one source that spares all the aircraft in its own middle is possible, but far less likely than two.
+The limit remains where the victims mingle, or few aircraft fly between.
 
-**Tests.** In tests/live/delivery/test_sources.py, `test_two_faint_sources_that_come_on_together_may_be_one_so_one_event_holds_all_they_strike` has the two worlds. The one after it fails in all eight cases without the cure.
+**Tests.** In tests/live/delivery/test_sources.py, `test_two_faint_sources_that_come_on_together_are_parted_by_the_clean_traffic_between` and the two after it. `test_two_sources_with_nothing_heard_between_may_be_one` has the two worlds.

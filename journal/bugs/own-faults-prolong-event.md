@@ -1,7 +1,9 @@
 # Aircraft's own faults keep a spoofer's event open
 
-**Open.** Found by an independent test of a tower's work. It stayed open for 5 to 13 minutes after the spoofer had stopped.
+Found by an independent test of a tower's work. It stayed open for 5 to 13 minutes after the spoofer had stopped.
 
-**Cause.** It is not traced to the end. Each lone spell that joins takes from the evidence of a stop.
+**Cause.** A lone spell joined wherever it began among former victims, and each that joined took from the evidence of a stop.
 
-It has no test yet.
+**Fix.** Under the [one rule](../one-rule-for-events.md), its odds fall with that evidence, and with how rare its effect is among the victims.
+
+**Test.** `test_faults_in_its_area_do_not_keep_an_event_open` in tests/live/delivery/test_one_source.py.

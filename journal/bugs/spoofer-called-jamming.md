@@ -1,7 +1,10 @@
 # One aircraft's own fault turns a spoofer's event into `jamming`
 
-**Open.** Found by an independent test of a tower's work. It did so in 6 of 6 simulated worlds, and lapsed the mark.
+Found by an independent test of a tower's work. It did so in 6 of 6 simulated worlds, and lapsed the mark.
 
-**Cause.** An event's kind goes by its first lost fix, though it gathers some spells that are their aircraft's own. One lost fix in a staged sky did not show it.
+**Cause.** An event's kind went by its first lost fix, though it gathered some spells that were their aircraft's own.
 
-It has no test yet.
+**Fix.** Under the [one rule](../one-rule-for-events.md), spells that would rename an event join only if together they are 20 times likelier to be its source's, given the victims that have not had that effect.
+So a spoofer that really costs one of forty aircraft its fix stays `spoofing`, and that spell is in no event. The same bytes come from a fault.
+
+**Test.** `test_a_lone_spell_of_another_effect_neither_joins_renames_nor_renews` in tests/live/delivery/test_one_source.py.

@@ -4,9 +4,13 @@ import numpy as np
 import pytest
 
 from skywatch.formats.reports import Footprint
+from skywatch.formats.steps import encode_step
 from skywatch.live.delivery.source import Flights, fit
 from tests.live.delivery.airspace import Airspace, Disc
 from tests.live.delivery.outcomes import BEGAN
+from tests.live.delivery.test_bounds import parked, pulse
+from tests.live.delivery.test_editions import indexed
+from tests.live.delivery.test_open_spells import still_open
 from tests.live.delivery.troubled_skies import TroubledSky
 
 
@@ -127,3 +131,13 @@ def test_no_source_is_stated_for_victims_that_no_one_transmitter_reaches():
 
     assert fit(struck_round(0, 4)).is_borne_out
     assert not fit(struck_round(0, 20, 40)).is_borne_out
+
+
+@still_open("event-reads-every-spell")
+def test_an_events_details_cost_no_more_as_its_source_pulses_on():
+    sky, read = parked(100, 300), []
+    for times in 2, 8:
+        pulse(sky, times)
+        (event,) = sky.going_on()
+        read.append(len(indexed(map(encode_step, sky.steps)).spells_of(event.area_event)))
+    assert read[1] <= 2 * read[0]

@@ -202,6 +202,22 @@ def test_two_sources_get_their_own_events_and_marks_when_clean_traffic_comes_bet
         assert event.incident_count == len(named) == len(own) * (effect == "spoofed")
 
 
+def test_two_sources_with_nothing_heard_between_may_be_one():
+    """One that reaches the gap too gives the same outcomes. One event holds all that they strike."""
+    two, one = Airspace(300, 800), Airspace(300, 800)
+    for sky in two, one:
+        sky.km_s[:] = 0
+        sky.unheard = np.minimum(abs(sky.at - 200), abs(sky.at + 200)) > 160
+        sky.run(150)
+    two.discs += Disc(-200, 160), Disc(200, 160)
+    one.discs.append(Disc(0, 360))
+    for sky in two, one:
+        sky.run(60)
+    assert told(one) == told(two)
+    (event,) = two.described()
+    assert event.aircraft_count == (two.effects != "").sum() > 20
+
+
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("radius_km", [160, 90])
 def test_of_two_sources_that_come_on_together_each_has_an_event_until_it_stops(seed, radius_km):

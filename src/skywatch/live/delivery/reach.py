@@ -1,6 +1,6 @@
 """Where one transmitter strikes, as shown by its victims and by the aircraft that it spared.
 
-It weighs a grid of places, and at each a hundred ways in which the share of struck aircraft may
+It weighs a grid of places, and at each 168 ways in which the share of struck aircraft may
 fall with distance. None reaches further than a transmitter on the ground can. This is far rougher
 than `source.fit`, and takes a millisecond. journal/one-rule-for-events.md has the figures.
 """
@@ -29,7 +29,7 @@ _GRID = np.mgrid[-1.25:1.25:11j, -1.25:1.25:11j].reshape(2, -1).T  # in the vict
 _NARROWEST_KM = 40.0  # of a spread
 _MOST = 300  # of the struck, and of the near and the far spared; the rest are left to a sample
 _RINGS = 29  # round a place, by the root of the distance in km
-_IN_VIEW, _GRAZED, _HIDDEN, _ONLY_HEARD = range(4)
+_ONLY_HEARD = 3  # a zone's kind, after those in view, on the horizon and under it
 
 
 class _Aircraft(NamedTuple):

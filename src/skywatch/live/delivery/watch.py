@@ -29,7 +29,7 @@ from skywatch.migrations.footprints import Footprints
 
 _RETELL_S = 5.0  # an event that goes on unchanged is saved this often
 _GLANCED = 32  # of an event's members, to judge a newcomer by
-_SEEDS = 12  # the most spells that are tried for a crowd in one look
+_SEEDS, _REVIEWED = 12, 3  # the most spells that are tried for a crowd in a look; and events
 _REFIT_S, _REVIEW_S = 5.0, 10.0  # between two fits of an event's reach; and two tries at parting it
 _LONE_S = 60.0  # a lost fix that has joined no event by then is its aircraft's own, but in a crowd
 
@@ -239,11 +239,11 @@ class Watch:
         return {"renewed": now, "renewal": renewal} if renewal and is_told else {}
 
     def _regroup(self, scene: Scene, now: float) -> None:
-        """Parts or merges the event that has waited longest, or some more if there are many."""
+        """Parts or merges the events that have waited longest."""
         sources = [each for each in self._sources(scene) if each.shows_its_reach(scene)]
+        sources = [e for e in sources if not e.name.endswith(f"-{int(now)}")]  # or IDs could clash
         due = [e for e in sources if now >= self._reviewed.get(e.name, 0.0) + _REVIEW_S]
-        due.sort(key=lambda each: self._reviewed.get(each.name, 0.0))
-        due = due[: 2 + len(sources) // 10]
+        due = sorted(due, key=lambda each: self._reviewed.get(each.name, 0.0))[:_REVIEWED]
         changed = set[str]()
         for source in due:
             self._reviewed[source.name] = now
