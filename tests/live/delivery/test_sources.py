@@ -203,7 +203,7 @@ def test_two_sources_get_their_own_events_and_marks_when_clean_traffic_comes_bet
 
 
 def test_two_sources_with_nothing_heard_between_may_be_one():
-    """One that reaches the gap too gives the same outcomes. One event holds all that they strike."""
+    """One that reaches the gap too gives the same outcomes. One event holds all victims."""
     two, one = Airspace(300, 800), Airspace(300, 800)
     for sky in two, one:
         sky.km_s[:] = 0
