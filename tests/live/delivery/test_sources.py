@@ -4,14 +4,17 @@ import numpy as np
 import pytest
 
 from skywatch.formats.reports import Account
+from skywatch.formats.steps import encode_step
 from skywatch.live.airspace.chart import Chart
 from skywatch.live.delivery import watch
 from skywatch.live.delivery.dispatch import Dispatcher
 from skywatch.live.gateway.reports.report import make_report
+from skywatch.live.gateway.searches import Search
 from skywatch.offline.dispatching import BothLoops
 from tests.live.delivery.airspace import KM_S, STEP_S, Airspace, Disc
 from tests.live.delivery.outcomes import BEGAN, outcome
 from tests.live.delivery.test_area_events import ring
+from tests.live.delivery.test_editions import indexed
 
 EFFECTS = "no_fix", "spoofed", "degraded"
 
@@ -194,12 +197,16 @@ def test_two_sources_get_their_own_events_and_marks_when_clean_traffic_comes_bet
     assert [each.event.area_event for each in sky.notices if not each.repeat] == [
         each.area_event for each in events
     ]
+    tables = indexed(map(encode_step, sky.steps))
     for event in events:
         own = {int(e.aircraft, 16) - 1 for e in sky.spells if e.area_event == event.area_event}
         assert own == {*np.flatnonzero(is_struck & ((places.real > 0) == (event.struck_lon > 5)))}
         assert (event.aircraft_count, event.struck_radius_km < 120) == (len(own), True)
         named = [e for e in sky.state.open.values() if e.latest.area_event == event.area_event]
         assert event.incident_count == len(named) == len(own) * (effect == "spoofed")
+        assert len(tables.spells_of(event.area_event)) == len(own)
+        listed, _ = tables.incidents("west", Search(area_event=event.area_event))
+        assert len(listed) == len(named)
 
 
 def test_two_sources_with_nothing_heard_between_may_be_one():

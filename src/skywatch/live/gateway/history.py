@@ -129,7 +129,10 @@ class AlertTables(CheckedTables):
                 run = _Run(run.since if run else step.time, step.time, step.position, epoch)
                 for delivery in step.deliveries:
                     self._add_alert(delivery, step.time)
+                parted = {each.summary.area_event for each in step.events if each.lost}
                 for spell in spells_in(step):
+                    if parted:
+                        self._take_out(spell, parted)
                     self._add_spell(spell, step.time)
                 for account in step.accounts:
                     self._add_account(account)
@@ -433,6 +436,16 @@ class AlertTables(CheckedTables):
         if spell.area_event:
             for operator in added if is_same_event else operators:
                 self._insert("members#", spell.area_event, operator, spell.aircraft, time, name)
+
+    def _take_out(self, spell: Spell, parted: set[str]) -> None:
+        """An event that parts no longer lists the spells that it gave up, as a merged one does."""
+        event = (self._spell(spell.key) or spell).area_event
+        if event in parted and event != spell.area_event:
+            for name in filter(None, (spell.key, spell.incident)):
+                self._delete("labels#", "label, name", event, name)
+            for operator in spell.operators:
+                key = event, operator, spell.aircraft
+                self._delete("members#", "event, operator, aircraft", *key)
 
     def _end_lapsed_spells(self, time: float) -> None:
         query = "SELECT * FROM open_spells# WHERE last_seen < ? ORDER BY last_seen, name"
