@@ -323,14 +323,13 @@ async def test_a_token_signs_in_with_its_prefix_and_is_signed_out_when_revoked(o
     await expect(page.locator("#banner")).to_contain_text("Signed out")
 
 
-@pytest.mark.parametrize("path", ["area-events", "coverage/gaps"])
-async def test_it_says_when_only_events_or_gaps_are_delayed(opened, path):
+async def test_it_says_when_only_events_are_delayed(opened):
     async def delayed(route):
         await route.fulfill(json=await (await route.fetch()).json() | {"delayed": True})
 
     rig, page = opened
-    await page.route(f"**/v1/{path}", delayed)
+    await page.route("**/v1/area-events", delayed)
     fly(rig, lambda seq: [verdict(1, WEST, seq=seq)])
     await page.goto("/#token=west")
-    await expect(page.get_by_role("alert")).to_contain_text("Area events or gaps are delayed")
+    await expect(page.get_by_role("alert")).to_contain_text("Area events are delayed")
     await page.unroute_all(behavior="ignoreErrors")

@@ -72,7 +72,6 @@ export class App {
   #polls = { sent: 0, shown: 0 };
   #wanted = ""; // the text in the search box
   #told = []; // the incidents, as their alerts left them
-  #isBehind = false;
   #toldEvents = { area_events: [] };
   #failure = null;
   #stop = null; // why it no longer follows the cluster
@@ -167,13 +166,12 @@ export class App {
   /** Reads the incidents, area events and gaps that stand now. */
   async load() {
     const [poll, asked] = [++this.#polls.sent, performance.now()];
-    const [{ incidents, delayed, gateways }, events, { gaps, ended = [], ...told }] = await Promise.all(
+    const [{ incidents, delayed, gateways }, events, { gaps, ended = [] }] = await Promise.all(
       POLLED.map((path) => this.api.request(path, { timeoutMs: DOUBT_MS })),
     );
     if (poll < this.#polls.shown) return; // it may be from before a mark
     this.#polls.shown = poll;
     if (!delayed) this.#heard.incidents = Math.min(performance.now(), asked + DOUBT_MS);
-    this.#isBehind = events.delayed || told.delayed;
     if (gateways) this.api.learnGateways(gateways);
     [this.#told, this.#toldEvents, this.gaps] = [incidents, events, [...gaps, ...ended]];
     this.#frame();
@@ -204,7 +202,7 @@ export class App {
 
   #trouble() {
     const isDeaf = silent(this.#started) && !this.#hearing();
-    const behind = this.#isBehind ? "Area events or gaps are delayed. New ones may not be listed." : null;
+    const behind = this.#toldEvents.delayed ? "Area events are delayed. New ones may not be listed." : null;
     return this.#delay() ?? (isDeaf ? NOTHING_HEARD : behind);
   }
 
