@@ -209,3 +209,8 @@ def test_one_server_is_begun_once_and_its_old_folder_gives_way_to_the_grown_clus
         assert {node["machine"] for node in first.wait_ready()["nodes"]} == {"m1", "m2", "m3"}
         assert not current_registry(load_config(first.folder)).receivers[0].uuid_digest
         assert [*first.folder.glob("data/set-aside/*/storage-0")]
+
+
+def test_a_block_that_is_picked_and_not_yet_bound_is_not_picked_again(monkeypatch):
+    monkeypatch.setattr("random.shuffle", lambda _: None)
+    assert free_block() != free_block()

@@ -15,6 +15,8 @@ LODGERS_PORTS: Final = (90, 93)
 """Places in a machine's block. Each needs three."""
 _MACHINES_A_BLOCK: Final = 8
 _LOWEST: Final = 10_000
+_MOST_CLAIMS: Final = 2
+_CLAIMS: Final[list[socket.socket]] = []
 _USUAL: Final[dict[Port, int]] = {"client": 1, "route": 2, "feed": 3, "relay": 4, "api": 5}
 """Places in a block. They are alike on every machine, so that one name can stand for several."""
 
@@ -34,9 +36,20 @@ def free_block(span: int = BLOCK) -> int:
     random.shuffle(firsts)  # so that clusters that start together pick different blocks
     firsts.sort(key=lambda first: first + span > low and first <= high)
     for first in firsts:
-        if all(is_free(LOOPBACK, port) for port in range(first, first + span)):
+        if all(is_free(LOOPBACK, port) for port in range(first, first + span)) and _claim(first):
             return first
     raise SkywatchError(f"found no {span} consecutive free ports on {LOOPBACK}")
+
+
+def _claim(first: int) -> bool:
+    """Keeps other processes from picking this block, in the seconds before it is bound."""
+    try:
+        _CLAIMS.append(socket.create_server(f"\0skywatch-ports-{first}", family=socket.AF_UNIX))
+    except OSError:
+        return False
+    if len(_CLAIMS) > _MOST_CLAIMS:
+        _CLAIMS.pop(0).close()
+    return True
 
 
 def listener(host: str, port: int, backlog: int | None = None) -> socket.socket:
