@@ -11,7 +11,7 @@ from skywatch.cluster import edits
 from tests.live.console.browser import fly, lone, say, stream
 from tests.live.console.test_supervisors import COUNT_WAKINGS
 from tests.live.delivery.outcomes import WEST, change, verdict
-from tests.live.delivery.test_area_events import AIRPORT, ring
+from tests.live.delivery.test_area_events import AIRPORT, any_way, ring
 from tests.live.gateway.rig import Stream
 from tests.live.gateway.test_no_fix import jam
 from tests.live.gateway.test_reports import count
@@ -46,7 +46,7 @@ async def test_a_wrong_first_token_is_not_called_a_signing_out(opened):
 async def test_the_hand_over_has_the_notes_on_every_part_of_an_open_event(opened):
     rig, page = opened
     began = {"spoofed_from": time.time() - 10}
-    apart = ring(5, "opened", (50, 0.5), at=lambda _: (56, 3)) + ring(3, "opened", (50, 9), 10)
+    apart = ring(5, "opened", (50, 0.5), at=any_way) + ring(3, "opened", (50, 9), 10)
     await say(rig, *(replace(each, **began) for each in apart))
     notices = await Stream.open(rig.gateways[0], "notices", 0)
     await notices.next("area_event")
