@@ -105,7 +105,7 @@ A look at low priority is slow on a full machine. On three cores that a twentiet
 
 `score` reaches back over only 20 million receptions, and does not say when a span was older.
 
-**A spoof that a backlog hid in part is still [cut short](bugs/backlog-spoof-cut-short.md).** A correction after `closed` would break the manual's promise that nothing follows it. What could be done within that promise is to widen an incident that is still open, and its spell in any case.
+A spoof that a backlog hid in part was still cut short, until [corrections](correcting-incidents.md) came.
 
 ## The learner and the calibrators otherwise
 

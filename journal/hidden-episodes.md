@@ -36,5 +36,4 @@ An episode now also counts as told if its own frames were convicted with the bas
 
 ## What is left
 
-An episode that a live verdict convicted in part is still not handed in, and a closed incident has no alert by which to widen it. So [a cut that hides one end of a spoof](bugs/backlog-spoof-cut-short.md) still shortens it.
-The table already widens. What is lacking is a numbered correction after `closed`, which the dispatcher, the index and the pager must all accept.
+An episode that a live verdict convicted in part was still not handed in. [Corrections](correcting-incidents.md) have cured that since.

@@ -1,6 +1,6 @@
 # A second look at backlogs
 
-How a look chooses its traffic, bounds its memory and hands in its findings [has changed since](cheaper-looks.md).
+How a look chooses its traffic, bounds its memory and hands in its findings [has changed since](cheaper-looks.md). So has [when one is owed](bugs/looks-stall-every-stream.md).
 
 ## The problem
 
@@ -221,5 +221,5 @@ A look misses a spoof that:
 - twelve prompt counters with no usable clocks heard, if the stalled hearers' clocks have lapsed by the time that their copies come. So it is if twelve of those return ahead of their backlogs, to an aircraft that they had not heard before
 - leaps along its own path, as a paused counter would make an honest flight do
 - replays old frames, as a slow feed would
-- adjoins an incident that has closed, which [is not widened](hidden-episodes.md#what-is-left)
+- never leaps, and lasts under 10 s or stays under 4 km, since [no look is owed for that](bugs/looks-stall-every-stream.md)
 - was sent over two days before its look.

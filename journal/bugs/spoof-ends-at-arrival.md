@@ -1,7 +1,13 @@
-# A spoof that waited in queues is said to have lasted until one of its messages arrived
+# A spoof that waited in queues was said to have lasted until one of its messages arrived
 
-**Open.** Found by an independent check of clients' records. Four ended 63 to 89 s too late.
+Found by an independent check of clients' records. Four ended 63 to 89 s too late.
 
-**Cause.** An incident takes a verdict's `time` for a sending, even when it is an arrival. A second look's own end is now kept, but a live verdict can still extend it.
+**Cause.** Incidents and spells took a verdict's `time` for a sending, even when it was an arrival.
 
-It has no test yet.
+**Fix.** An incident takes the engine's best estimate of the sending. Spells see only verdicts, so a verdict's row now says in its last spare byte how long the message waited. One that nothing dates prolongs neither.
+
+We did not pass over every `arrived` verdict, since a network without counters has no others.
+
+**What remains.** With no counter, a backlog's first copies pass for prompt. And an incident that an undated message opens has only that arrival to begin with, until a look finds better.
+
+**Test:** `test_a_message_that_is_convicted_as_it_arrives_prolongs_no_spoof` in tests/core/engine/test_hidden_episodes.py.

@@ -32,16 +32,15 @@ from tests.live.delivery.outcomes import WEST, change
 SEEDS = range(*map(int, os.environ.get("SKYWATCH_SEEDS", "0:12").split(":")))
 
 
-def flight(spoofs, hidden, length_s):
+def flight(spoofs, hidden, length_s, spoofed=lambda t, km: cruise(t / 2, north_km=km)):
     """After its start and end, a spoof has its size in km, and a hidden span when it comes."""
     stage = Stage()
     for t in np.arange(0, length_s, 0.5):
         km = next((km for since, until, km in spoofs if since <= t < until), 0)
         late_s = next((comes - t for since, until, comes in hidden if since <= t < until), 0)
         truth = cruise(t / 2)
-        stage.send(
-            t, cruise(t / 2, north_km=km), truth, late_s=late_s, flags=BACKLOG * bool(late_s)
-        )
+        claim = spoofed(t, km) if km else truth
+        stage.send(t, claim, truth, late_s=late_s, flags=BACKLOG * bool(late_s))
     return stage
 
 
@@ -157,6 +156,18 @@ def test_a_look_closes_no_incident_that_verdicts_opened_and_gives_the_next_spoof
     assert second == pytest.approx((110, 125, "cleared"), abs=2)
 
 
+@pytest.mark.parametrize("hidden", [(38, 57, 170), (98, 117, 170)], ids=["first", "second"])
+def test_two_spoofs_that_claim_one_spot_are_two_episodes(hidden):
+    assert_told(flight(TWO, [hidden], 220, lambda _, km: cruise(0, north_km=km)), TWO)
+
+
+@pytest.mark.xfail(reason="hidden-pause-is-spoofed", strict=True, raises=AssertionError)
+def test_a_pause_that_a_backlog_hid_parts_two_spells_of_one_incident():
+    stage = flight([(40, 60, 150), (82, 100, 150)], [(50, 90, 110)], 180)
+    with_teachers(stage, 120).run()
+    assert len(alerts_of(stage)[1]) == 2
+
+
 def test_a_message_that_is_convicted_as_it_arrives_prolongs_no_spoof():
     stage = Stage().fly(0, 20).fly(20, 30, claim := partial(cruise, north_km=150))
     stage.model.radios["zero"] = stage.model.radios["zero_ends"] = 0  # so no time is proven
@@ -187,10 +198,10 @@ def test_a_finding_that_comes_again_after_a_failover_opens_nothing():
     assert not tick(successor, review=Review(0.0, alerts))[0].incidents
 
 
-@pytest.mark.parametrize(("frame", "told_as"), [("f", "000001-1"), ("another", None)])
-def test_a_spoof_whose_messages_were_convicted_as_they_arrived_is_of_that_incident(frame, told_as):
+@pytest.mark.parametrize(("basis", "told_as"), [("arrived", "000001-1"), ("sent", None)])
+def test_a_spoof_whose_messages_were_convicted_as_they_arrived_is_of_that_incident(basis, told_as):
     episode = Episode(change(1, "opened", WEST, issued=T0 + 50), "f", T0 + 60, 8, {"f"}, [], inf)
-    row = {"id": "", "seq": 1, "revision": 0, "frame": frame, "time": T0 + 130}
+    row = {"id": "", "seq": 1, "revision": 0, "frame": "f", "time": T0 + 130, "time_basis": basis}
     row |= {"verdict": "suspect", "incident": "000001-1", "resolution_km": inf}
     look = Look(T0, T0 + 100, frozenset([1]))
     assert finding(episode, pa.Table.from_pylist([row]), look).told_as == told_as

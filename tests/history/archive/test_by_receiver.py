@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from skywatch.cluster.right_of_way import RightOfWay
 from skywatch.core.intake.records import joined
@@ -13,6 +14,7 @@ from skywatch.core.second_look.extents import Extents
 from skywatch.core.second_look.planning import Look
 from skywatch.history.archive import export
 from skywatch.history.archive.opening import Archive
+from skywatch.history.archive.tables import linking
 from skywatch.live.learning import looker
 from tests.history.archive.test_giving_up import give_up_second
 
@@ -44,6 +46,22 @@ def test_the_archive_gives_all_of_those_receivers_copies_and_no_others(run):
         assert (await read(frozenset(some.tolist()))).tolist() == own.tolist()
 
     run(story)
+
+
+@pytest.mark.xfail(reason="archive-looks-take-minutes", strict=True, raises=AssertionError)
+def test_a_few_receivers_copies_are_read_without_decoding_the_rest(run, monkeypatch):
+    restored, decoded, wanted = linking.restored, [], []
+
+    async def story(rig):
+        await asyncio.sleep(140)
+        rig.pipeline.kill()
+        last = (await export.extent_of(rig.store, rig.layout)).archived.ends["receptions-0"] // 2
+        monkeypatch.setattr(linking, "restored", lambda t: decoded.append(len(t)) or restored(t))
+        log = await rig.history().log("receptions-0")
+        wanted.extend([len(e.receptions) async for e in log.batches(1, last, None, frozenset([0]))])
+
+    run(story)
+    assert sum(decoded) < 5 * sum(wanted)
 
 
 def test_a_look_opens_each_segment_once_though_the_logs_are_needed_from_different_times(

@@ -9,9 +9,11 @@ from msgspec.structs import replace
 
 from skywatch.base import edition
 from skywatch.base.jit import Array
+from skywatch.core.engine.episodes import span_of
 from skywatch.core.engine.judging.incidents import CLEARING_S, UNHEARD_S
 from skywatch.core.engine.outcome import Found
 from skywatch.core.engine.sequencing.outvoting import CROWD
+from skywatch.core.intake.lag import LIVE_S
 from skywatch.core.intake.repeats import SAME_S
 from skywatch.core.second_look.case import Ending, Episode, clean_seconds
 from skywatch.core.second_look.planning import LEAD_S, TAIL_S, Look
@@ -55,7 +57,10 @@ def _told_as(episode: Episode, issued: pa.Table) -> list[str]:
 
 
 def _is_of(episode: Episode) -> pc.Expression:
-    return pc.field("frame").isin(pa.array(episode.frames))
+    """Bytes alone would not do, since two spoofs may claim one spot."""
+    time, since = pc.field("time"), span_of(episode.last_alert)[0]
+    is_then = (time <= episode.until + LIVE_S) | (pc.field("time_basis") == "arrived")
+    return pc.field("frame").isin(pa.array(episode.frames)) & (time >= since - LIVE_S) & is_then
 
 
 def _is_misdated(episode: Episode, issued: pa.Table) -> bool:
@@ -76,8 +81,8 @@ def _ending_of(episode: Episode, issued: pa.Table) -> tuple[Ending | None, float
 
     This also gives the clean time that it would have counted, and the finding's `reach`.
     """
-    later = issued.filter(pc.field("seq").is_valid() & (pc.field("time") > episode.until))
-    later = later.filter(~_is_of(episode))
+    is_later = (pc.field("time") > episode.until) & ~_is_of(episode)
+    later = issued.filter(pc.field("seq").is_valid() & is_later)
     times, is_suspect = later["time"].to_numpy(), pc.equal(later["verdict"], "suspect").to_numpy()
     resumed = times[is_suspect].min(initial=episode.next_since)
     is_fine = later["resolution_km"].to_numpy() <= (episode.last_alert.offset_km or 0.0)
@@ -97,8 +102,7 @@ def cause_of(episode: Episode, issued: pa.Table) -> tuple[str, float]:
     minutes after it.
     """
     alert, times = episode.last_alert, issued["time"].to_numpy()
-    since = alert.spoofed_from or alert.time
-    outside = (times < since - SAME_S) | (times > episode.until + SAME_S)
+    outside = (times < span_of(alert)[0] - SAME_S) | (times > episode.until + SAME_S)
     honest = ~pc.is_in(issued["frame"], pa.array(episode.frames)).to_numpy()
     honest |= pc.equal(issued["verdict"], "clean").to_numpy()
     differs = pc.not_equal(issued["frame"], episode.frame).to_numpy()
