@@ -48,7 +48,7 @@ def incidents_of(stage):
     """Each one's span and ending, as its last change has them."""
     stage.run()
     opened = [each.incident for each in stage.incidents if each.state == "opened"]
-    last = {each.incident: each for each in stage.incidents}
+    last = {each.incident: each for each in stage.incidents if each.state != "paused"}
     assert sorted(opened) == sorted(last)
     return sorted((it.spoofed_from - T0, it.spoofed_until - T0, it.ending) for it in last.values())
 
@@ -129,8 +129,8 @@ def test_a_spoof_that_a_backlog_hid_in_part_has_its_whole_times(hidden):
             assert np.subtract(span_of(alert), T0) == pytest.approx((40, 90), abs=5)
 
 
-@pytest.mark.parametrize(("looks_at", "closes_at"), [(140, 140), (inf, 182)])
-def test_an_incident_waits_up_to_a_minute_for_a_look_that_could_widen_it(looks_at, closes_at):
+@pytest.mark.parametrize(("looks_at", "closes_at"), [(140, 140), (inf, 147)])
+def test_an_incident_waits_a_while_for_a_look_that_could_widen_it(looks_at, closes_at):
     stage, engine = flight([(40, 90, 150)], [(38, 70, 110)], 200), LookingBack()
     for now, batch in stage.batches():
         outcome, _ = Reviewed.tick(engine, batch, stage.model, now, now)
@@ -161,11 +161,14 @@ def test_two_spoofs_that_claim_one_spot_are_two_episodes(hidden):
     assert_told(flight(TWO, [hidden], 220, lambda _, km: cruise(0, north_km=km)), TWO)
 
 
-@pytest.mark.xfail(reason="hidden-pause-is-spoofed", strict=True, raises=AssertionError)
-def test_a_pause_that_a_backlog_hid_parts_two_spells_of_one_incident():
-    stage = flight([(40, 60, 150), (82, 100, 150)], [(50, 90, 110)], 180)
-    with_teachers(stage, 120).run()
-    assert len(alerts_of(stage)[1]) == 2
+@pytest.mark.parametrize("hidden", [(50, 90, 110), (38, 102, 110), (70, 150, 160), (50, 90, 170)])
+def test_a_pause_or_a_recovery_that_a_backlog_hid_shows_in_the_spells(hidden):
+    stage = flight([(40, 60, 150), (82, 100, 150)], [hidden], 200)
+    assert_told(with_teachers(stage, 150), [(40, 100)])
+    spells = sorted(alerts_of(stage)[1], key=lambda each: each.since)
+    assert [each.ending for each in spells] == ["recovered"] * 2
+    times = [time - T0 for each in spells for time in (each.since, each.last_seen)]
+    assert times == pytest.approx([40, 60, 82, 100], abs=3)
 
 
 def test_a_message_that_is_convicted_as_it_arrives_prolongs_no_spoof():

@@ -114,6 +114,12 @@ def take_findings(
         if slot != NONE and issued <= found.time + LATEST_ALERT_S:
             past.note(taken := _take(roster.sky.aircraft[slot], past, found, issued))
             changes += taken
+            if taken and found.reach and (found.stretches[1:] or taken[0].state == "widened"):
+                like = replace(taken[0], state="paused", ending=None, true_lat=None, true_lon=None)
+                for since, until, time in found.stretches:
+                    changes.append(
+                        replace(like, spoofed_from=since, spoofed_until=until, time=time)
+                    )
     return changes
 
 
@@ -122,10 +128,8 @@ def _take(aircraft: Record, past: Episodes, found: Found, issued: float) -> list
     since, until = span_of(found)
     reach = max(found.reach, until + incidents.UNSEEN_S * (not found.ending))
     name = incident_id(address, int(incident["began"])) if incident["began"] else None
-    known_from, known_until = (
-        float(incident["spoofed_from"]) or since,
-        float(incident["spoofed_until"]),
-    )
+    known_from = float(incident["spoofed_from"]) or since  # it is 0 if no alert was recalled
+    known_until = float(incident["spoofed_until"])
     change = replace(
         IncidentChange(*astuple(found)[: len(IncidentChange.__struct_fields__)]),
         issued=issued,
@@ -161,6 +165,7 @@ def _widened(
 ) -> list[IncidentChange]:
     since, until = span_of(found)
     is_news = since < known_from - _SAME_S or until > known_until + _SAME_S
+    is_news |= len(found.stretches) > 1
     times = {"spoofed_from": min(since, known_from), "spoofed_until": max(until, known_until)}
     return [replace(change, state="widened", **times)] if is_news and found.reach else []
 

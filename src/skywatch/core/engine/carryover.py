@@ -60,7 +60,7 @@ def lasting_changes(outcome: Outcome) -> list[tuple[IncidentChange, int]]:
     )
     brief = opened & closed
     lasting = (each for each in outcome.incidents if each.incident not in brief)
-    alerts = (each for each in lasting if each.state != "widened")
+    alerts = (each for each in lasting if each.state not in ("widened", "paused"))
     return [(each, 0 if each.state == "closed" else began_of(each)) for each in alerts]
 
 

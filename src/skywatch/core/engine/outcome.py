@@ -180,12 +180,12 @@ TRACK_POINT = dtype_of(TrackPoint)
 class IncidentChange(msgspec.Struct, frozen=True):
     """An incident opened or closed, or its true position is worth telling again.
 
-    One that is `widened` is no alert. A second look has found more of an incident, and gives an
-    `ending` if that has closed already.
+    Two states are a second look's, and no alerts. An incident that is `widened` has an `ending` if
+    it had closed already. `paused` gives one stretch of a spoof, which was then clean until `time`.
     """
 
     incident: str
-    state: Literal["opened", "updated", "closed", "widened"]
+    state: Literal["opened", "updated", "closed", "widened", "paused"]
     aircraft: str
     verdict_id: str
     issued: float
@@ -215,6 +215,7 @@ class Found(IncidentChange, frozen=True):
     clean_s: float = 0.0  # if not, the time of clean verdicts that has counted towards that
     reach: float = 0.0  # no clearing parts it from a spoof that had begun by then; 0 in edition 3
     is_cut: bool = False  # it lasted as long as the look, so the next may find more
+    stretches: tuple[tuple[float, float, float], ...] = ()  # the three times of each `paused`
     told_as: str | None = None  # the incident under which some of its messages were convicted
 
 

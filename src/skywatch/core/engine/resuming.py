@@ -40,7 +40,7 @@ def take_up(roster: Roster, outcome: Outcome) -> None:
         (slot,) = roster.known_slots(np.array([address], np.uint32))
         incident = roster.sky.aircraft["incident"][slot]
         if slot != NONE and change.incident == incident_id(address, int(incident["began"])):
-            if change.state == "widened":
+            if change.state in ("widened", "paused"):
                 incidents.widen(incident, *span_of(change))
                 continue
             incidents.recall(incident, change)

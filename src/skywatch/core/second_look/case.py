@@ -8,6 +8,7 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from functools import partial
+from itertools import pairwise
 from typing import Final, Literal, NamedTuple, TypeAlias
 
 import msgspec
@@ -21,7 +22,7 @@ from skywatch.base.jit import Array
 from skywatch.base.packing import pack, unpack
 from skywatch.base.records import join
 from skywatch.core.engine.engine import Engine
-from skywatch.core.engine.judging.incidents import CLEARING_S, LONGEST_STEP_S, UNHEARD_S
+from skywatch.core.engine.judging.incidents import CLEARING_S, LONGEST_STEP_S, PAUSE_S, UNHEARD_S
 from skywatch.core.engine.outcome import Found, IncidentChange, Outcome
 from skywatch.core.engine.tables import verdict_table
 from skywatch.core.intake.records import Batch, empty_batch
@@ -81,6 +82,7 @@ class Episode(NamedTuple):
     frames: frozenset[str]  # of all its suspect verdicts
     clean_times: list[float]  # of the clean verdicts that followed, before any next episode
     next_since: float  # when that began
+    stretches: tuple[tuple[float, float, float], ...] = ()  # see `Found`
 
     def alert(self, verdict_id: str, time: float) -> Found:
         """A look's own verdicts are never issued, so its alert names one that was.
@@ -90,7 +92,7 @@ class Episode(NamedTuple):
         alert = replace(self.last_alert, verdict_id=verdict_id, time=time, spoofed_until=self.until)
         flown_km = 1e-3 * FASTEST_M_S * math.floor(abs(time - self.last_alert.time))
         radius_km = alert.true_radius_km and alert.true_radius_km + flown_km
-        return Found(**asdict(replace(alert, true_radius_km=radius_km)))
+        return Found(**asdict(replace(alert, true_radius_km=radius_km)), stretches=self.stretches)
 
 
 class Heard(NamedTuple):
@@ -151,8 +153,19 @@ def _episodes(changes: list[IncidentChange], verdicts: pa.Table) -> list[Episode
         most_copies = max(len(verdict["receptions"]) for verdict in own.values())
         frames = frozenset(verdict["frame"] for verdict in own.values())
         after = [time for time in clean if until < time < next_since]
-        episodes.append(Episode(alert, frame, until, most_copies, frames, after, next_since))
+        times = sorted(verdict["time"] for verdict in own.values())
+        parts = (*_stretches(times, np.sort([time for time in clean if time < next_since])),)
+        episodes.append(Episode(alert, frame, until, most_copies, frames, after, next_since, parts))
     return episodes
+
+
+def _stretches(suspect: list[float], clean: Array) -> Iterator[tuple[float, float, float]]:
+    since = suspect[0]
+    for until, resumed in pairwise([*suspect, math.inf]):
+        between = np.append(until, clean[slice(*clean.searchsorted([until, resumed]))])
+        if resumed == math.inf or clean_seconds(between[1:]) >= PAUSE_S:
+            yield since, until, float(between[-1])
+            since = resumed
 
 
 def _outcomes(case: Case, ordered: Batch, start: Model) -> Iterator[Outcome]:

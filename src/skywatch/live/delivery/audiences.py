@@ -14,7 +14,7 @@ def audiences_of(outcome: Outcome, routes: Routes) -> dict[str, set[str]]:
     audiences = _sent(verdicts["head"], verdicts["incident"], routes.verdicts)
     for operator in routes.incidents.operators:
         for row in routes.incidents.of(operator).tolist():
-            if (change := outcome.incidents[row]).state != "closed":
+            if (change := outcome.incidents[row]).state not in ("closed", "paused"):
                 audiences.setdefault(change.incident, set()).add(operator)
     return audiences
 

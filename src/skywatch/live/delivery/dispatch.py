@@ -144,7 +144,7 @@ class Dispatcher(msgspec.Struct):
 
     def _alerts(self, outcome: Outcome) -> Iterable[Alert]:
         """Each must be applied before the next is asked for."""
-        for change in outcome.incidents:
+        for change in (each for each in outcome.incidents if each.state != "paused"):
             is_new = change.incident not in self.open
             if change.state == "widened" and not is_new:
                 times = {name: getattr(change, name) for name in _TIMES}

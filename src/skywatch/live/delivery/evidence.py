@@ -62,6 +62,8 @@ def of_alert(alert: Alert, operators: Iterable[str], known_from: float) -> list[
         crept_s = (alert.offset_km or 0.0) / _SLOWEST_DRAG_KM_S - (alert.time - since)
         first.unseen_s = round(min(max(crept_s, 0.0), PLACES_START_S), 3)
     runs: list[Evidence] = [first, latest] if since < known_from else [latest]
+    if alert.state == "paused":
+        return [first, latest, *(Respite(s, until, alert.time) for s in (Sign.HEARD, Sign.CLEAN))]
     if alert.state == "closed":
         sign = Sign.GONE if alert.ending == "unheard" else Sign.CLEARED
         closed = Respite(sign, at := max(alert.issued, until + _MESSAGE_S), at)

@@ -108,7 +108,7 @@ class Spells:
         """Returns the spell that the alert tells of."""
         address, name = int(alert.aircraft, 16), alert.incident
         known = self._touch(address).pasts.get(name, Past()).spells
-        if alert.state in ("closed", "widened") and not known:
+        if alert.state in ("closed", "widened", "paused") and not known:
             return None  # its spell ended so long ago that it has been forgotten
         known_from = math.inf if not known else known[0].since * (len(known) < pasts.MOST_SPELLS)
         first, *rest = evidence.of_alert(alert, operators, known_from)

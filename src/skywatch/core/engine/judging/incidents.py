@@ -11,7 +11,7 @@
 | open   | 30 minutes unheard                                      | closed  |
 
 A second look's finding that is known to be over opens and closes at once, whatever else is open.
-While a look is owed that could widen an incident, it clears up to a minute later.
+While a look is owed that could widen an incident, it clears up to 25 s later.
 While one is open, a verdict is clean only if it is fine enough: see `clearing`.
 """
 
@@ -36,8 +36,8 @@ HIDES_S = 4.0  # unchecked at either end of a spoof; less is not worth a second 
 LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
 
 _RETELL_S = 60.0
-_AWAITS_S = 60.0  # at most, for a look
-_PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof is a new one
+_AWAITS_S = 25.0  # at most, for a look
+PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof is a new one
 _GROWTH, _GROWN_KM = 3.0, 10.0  # the second, so that a drag-off is not renewed at every stage
 _LARGER, _LARGER_KM = 1.25, 1.0
 _NO_CHANGE = -1
@@ -153,12 +153,12 @@ def _open(incident: Incident, since: float, until: float, issued: float) -> None
 @inner
 def _renew(incident: Incident, time: float, offset_km: float, issued: float) -> bool:
     """Whether a person who has seen to this spoof should look again."""
-    gap_s = _PAUSE_S if incident.paused else UNSEEN_S
+    gap_s = PAUSE_S if incident.paused else UNSEEN_S
     grown = offset_km > max(_GROWTH * incident.level_km, _GROWN_KM)
     if renewed := grown or time > incident.spoofed_until + gap_s:
         incident.renewed = issued
     # A measured offset can dip for a few verdicts, so the level falls only once it has stayed low.
-    if renewed or time > incident.at_level + _PAUSE_S:
+    if renewed or time > incident.at_level + PAUSE_S:
         incident.level_km = offset_km if renewed else min(offset_km, incident.level_km)
     if _GROWTH * offset_km >= incident.level_km:
         incident.at_level = time
