@@ -29,6 +29,11 @@ Those that remain were heard by one or two prompt receivers for over 10 s, so a 
 
 Our first form took the aircraft's first message from the history that was read. That is at most half an hour, so the start of a longer backlog would have lapsed in silence. The time is now kept with the aircraft.
 
+**The next run still had two such looks.** One, at 443 aircraft, began 145 s before the load. We take that for bursts with no date on new connections, which were taken to reach two minutes back.
+A look can use such a copy only beside a dated one, so a span now begins no earlier than the first numbered message or dated copy.
+The other was owed at the cut, for the load's first 14 s, and took 294 s. The cut came just two minutes after those. So we take it for undated copies again, which reached back to the time before there were clocks.
+An undated copy now reaches back only to when its receiver's copies had all been delivered. Staged tests show both causes, but we did not trace either in that run.
+
 **Cost.** A drag that goes out and back within 10 s, or stays under 4 km, while only late copies could show it, gets no alert.
 
 **Tests:** tests/core/engine/test_looks_owed.py, from `test_a_short_span_is_owed_one_only_if_its_claims_leave_the_path` on.

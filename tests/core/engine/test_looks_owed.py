@@ -123,10 +123,26 @@ def test_a_crowd_without_clocks_stands_in_for_no_hearers_that_have_them(trusted,
     assert since < 51 and until == pytest.approx(60, abs=1)
 
 
-@pytest.mark.parametrize(("from_s", "is_owed"), [(0, False), (-10, True)])
-def test_undated_copies_are_owed_one_only_if_some_are_from_before_the_crowds(from_s, is_owed):
+@pytest.mark.parametrize(
+    ("from_s", "dated_by", "is_owed"), [(0, [], False), (-10, [], False), (-10, [2], True)]
+)
+def test_undated_copies_are_owed_one_only_for_dated_messages_from_before_the_crowds(
+    from_s, dated_by, is_owed
+):
     stage = crowd_without_clocks().fly(0, 30, by=range(3, 16))
-    assert bool(len(owed(hold(stage, from_s, 8, 8, clocked=False)))) == is_owed
+    hold(hold(stage, from_s, 8, 8, by=range(2), clocked=False), from_s, 8, 9, by=dated_by)
+    assert bool(len(owed(stage))) == is_owed
+
+
+@pytest.mark.parametrize("is_told", [True, False])
+def test_an_undated_copy_is_not_from_a_time_whose_copies_were_all_delivered(is_told):
+    stage, engine = Stage().fly(0, 20, by=[0]).fly(20, 130), Engine()
+    hold(stage, 118, 120, 121, by=range(2), clocked=False, connection=1)
+    for now, batch in stage.batches():
+        uptimes = [(T0 + 3, min(now, T0 + 118), receiver) for receiver in EVERYONE]
+        uptimes = np.array(uptimes if is_told and now > T0 + 3 else [], UPTIME)
+        engine.tick(batch._replace(uptimes=uptimes), stage.model, now, now)
+    assert bool(len(engine.owed_looks())) != is_told
 
 
 @pytest.mark.parametrize(("again", "is_owed"), [([0, 1], False), ([2, 3], True)])

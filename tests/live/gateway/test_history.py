@@ -69,8 +69,9 @@ async def test_a_search_finds_an_incident_by_the_times_that_a_look_added(rig, ap
     assert [e["state"] for e in page["alerts"]] == ["opened", "closed" if is_closed else "updated"]
     if not is_closed:
         await say(rig, api, replace(opened, state="closed", spoofed_from=now - 300))
-        (found,) = (await api.ask("get", "/v1/incidents", params=window))["incidents"]
-        assert found["spoofed_from"] == now - 300
+        assert (await api.ask("get", "/v1/incidents", params=window))["incidents"]
+        page = await api.ask("get", "/v1/incidents/{incident}", incident=opened.incident)
+        assert page["spoofed_from"] == now - 300
 
 
 async def test_an_incident_closes_however_many_alerts_come_between(rig, api):

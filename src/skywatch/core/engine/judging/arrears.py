@@ -62,10 +62,15 @@ def note(
             continue
         arrears, until = fleet[slots[row]].arrears, copy.server_time - copy.lag_s
         since = until - _UNDATED_AGE_S * (copy.flags & (BACKLOG | CLOCKED) == BACKLOG)
+        is_dated = since == until
         if copy.receiver < len(delivered):
             span = delivered[copy.receiver]
-            if span.since < since and until < span.through:
-                continue
+            if span.since < since + _DRAG[0] * (not is_dated):  # its age is only a guess
+                if until < span.through:
+                    continue
+                since = max(since, span.through)
+        if is_dated:
+            arrears.dated_from = min(arrears.dated_from or math.inf, since)
         # Undated ones count only if they come together, as they do after a common fault.
         left, returned = _note_ends(arrears, copy.receiver, since, until)
         if left - GLITCH_S < until < returned + GLITCH_S:
@@ -170,8 +175,9 @@ def _owe_unchecked(sky: Sky, aircraft: Aircraft, now: float, work: Work) -> None
     """Of the gathered span, from the first gap between checked messages that could hide a spoof."""
     arrears, until = aircraft.arrears, aircraft.arrears.until
     entries = work.entries[chains.read_numbered(sky.pages, aircraft, arrears.since, until, work) :]
-    # Whatever its date, a copy is of some message that has been judged.
-    since = max(arrears.since, min(arrears.earliest, entries[0].time if len(entries) else 0.0))
+    # Whatever its date, a copy is of a judged message. And a look can use only dated messages.
+    first = max(arrears.earliest, arrears.dated_from or math.inf)
+    since = max(arrears.since, min(first, entries[0].time if len(entries) else 0.0))
     least_s, fine_km = _LEAP if arrears.doubted > since - _DRAG[0] else _DRAG
     was_suspect = False
     for entry in entries:

@@ -1,0 +1,41 @@
+# Correcting incidents from a backlog
+
+**Problem.** A second look could only open incidents. So a spoof that a backlog hid in part kept [wrong times](bugs/backlog-spoof-cut-short.md), and a long one got [two incidents](bugs/long-spoof-two-incidents.md).
+The manual promises that nothing follows `closed`, and that stands.
+
+**The check.** tests/core/engine/test_same_episodes.py runs one random sky twice, once with stalls of feeds and cuts of ingest nodes of 5 to 200 s, which lose nothing.
+Every aircraft that three counters heard throughout its spoofs must have the same incidents, whose spells have the same times to 5 s. Before the change, 20 of 223 aircraft differed, in 7 of 12 skies.
+
+**Decision.** A look hands in every episode, and names the incident under which any of its messages were convicted. The engine then gives changes of two new kinds, which are no alerts themselves.
+
+| change | what takes it |
+| --- | --- |
+| `widened`, of an open incident | The dispatcher repeats the latest alert as `updated`, with the new times. So the aircraft does not seem to jump back to where the look saw it. |
+| `widened`, of any | Its spell widens, and the index moves the incident's start to that of its spell. |
+| `paused` | Spells part and end by the look's own clean verdicts. |
+
+While a look is owed for over 4 s at either end of a spoof, its incident waits up to 25 s longer to clear. A spoof that lasts as long as its look leaves its incident open for the next look.
+
+This replaced the three tests by which a look decided what had been told. Every suspect of a look is now proved.
+
+| option | result |
+| --- | --- |
+| Repeat `closed` with wider times, for the dispatcher to drop. | Not built. An engine that takes over reads any closing as that of the aircraft's open incident. |
+| Let a look close an incident that live verdicts opened. | Built, and taken out. Operators would see it cleared with no clean verdict. The look now only notes its end, so that a later hidden spoof gets its own incident. |
+| Hold a closing while late copies are still gathering, too. | Built, and taken out. That needs no gap in the evidence, so it would have delayed most closings after a cut. |
+| Hold it for as long as the look is owed. | Not built. At full size that is minutes, in which a second spoof would join the first. |
+| Close a spoof that is cut by a look's end unless more is owed. | It failed a test at once. A span can be owed again for other hearers, and two finished spoofs then became one. The look now says whether it cut the spoof. |
+| Lengthen the look until the spoof ends. | Not built. Its case must fit in one message. |
+| Know a told episode by its bytes alone. | It [lost an alert](bugs/same-spot-spoof-unalerted.md). |
+
+## Measured
+
+With the first form of this, none of 811 well-heard aircraft differed in 52 skies.
+
+## What is left
+
+- An incident that had closed keeps its alerts' times in `/v1/incidents`, though a search finds it by the whole.
+- A spell takes a correction only while the watcher remembers it, which is for 30 minutes.
+- A second spoof that begins during the 25 s of waiting renews the incident, and does not open another.
+- If live verdicts convict a later spoof before the look comes, with no 30 s of clean ones issued between, the two stay one incident.
+- The check has no failovers, and compares neither events nor endings.
