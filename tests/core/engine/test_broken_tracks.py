@@ -137,7 +137,13 @@ def test_many_honest_aircraft_on_one_address_are_no_hopping_claim(aircraft, cloc
     assert not stage.incidents
 
 
-@pytest.mark.parametrize(("beat_s", "by_s"), [(0.5001, 26), (0.5, 26.2), (0.4999, 26.7)])
+LATE = pytest.mark.xfail(reason="spoofs-missed", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    ("beat_s", "by_s"),
+    [(0.5001, 26), (0.5, 26.2), (0.4999, 26.7), pytest.param(0.5, 26, marks=LATE)],
+)
 def test_a_spoof_is_alerted_though_two_others_hold_the_tracks_of_its_address(beat_s, by_s):
     """At 0.5 s, a message falls exactly on a limit of time, and rounding picks its side."""
     stage = Stage()

@@ -1,12 +1,15 @@
+import numpy as np
 import pytest
 
 from skywatch.cluster.registry import Fleet
 from skywatch.core.engine.callsigns import callsign_of
 from skywatch.core.engine.engine import Engine
+from skywatch.core.engine.tables import verdict_table
 from skywatch.live.delivery.fleets import Fleets
 from tests.core.engine.stage import Stage
 from tests.core.engine.test_degraded import flying, outcomes
 from tests.core.engine.test_no_fix import NAME, by
+from tests.core.engine.test_snapshot import run, stored
 from tests.core.intake.test_fixes import NO_FIX, feed
 
 
@@ -19,13 +22,16 @@ def test_a_callsign_is_in_the_fleet_that_it_is_shown_to_be_in(sent):
     assert set(owners) == {7}
 
 
-def test_a_revision_and_a_lost_keep_the_callsign_that_their_verdict_had():
+@pytest.mark.parametrize("fails_over_s", [np.inf, 12.45, 15])
+def test_a_revision_and_a_lost_keep_the_callsign_that_their_verdict_had(fails_over_s):
     """So a fleet of callsigns is sent them, and no other is."""
     stage = Stage().fly(0, 10).identify(3, "FIN1", range(4)).fly(10, 10.5, by=[0])
     stage.fly(10, 10.5, by=range(1, 8), late_s=2.5).identify(12.3, "DLH2", range(8))
-    verdicts = stage.run()
+    ticks = run(engine := Engine(), stage, 0, fails_over_s)
+    ticks += run(Engine.restore([stored(engine)]), stage, fails_over_s, np.inf)
+    verdicts = verdict_table(*ticks).to_pylist()
     assert {each["callsign"] for each in verdicts if each["revision"]} == {"FIN1"}
-    (lost,) = (row for each in stage.outcomes for row in each.lost)
+    (lost,) = (row for each in ticks for row in each.lost)
     assert callsign_of(lost["callsign"]) == "FIN1"
 
 

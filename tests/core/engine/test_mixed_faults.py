@@ -40,14 +40,30 @@ def test_restarts_slow_splinters_and_steps_give_no_false_time(seed):
     assert not any(count(draw(seed), kinds).values())
 
 
-def test_beside_replays_slow_copies_with_no_counters_add_only_late_verdicts_on_those_aircraft():
+@pytest.mark.xfail(reason="unproven-feeds-silent", strict=True, raises=AssertionError)
+def test_a_first_lap_gets_a_verdict_every_2_s():
+    assert not run(draw(10)).sql(COSTS["2 s, unshown"]).fetchall()
+
+
+@pytest.fixture(scope="module")
+def beside_replays():
     calm = replace(SKY, slow_fixes=0, attacks_per_minute=0, mishaps_per_hour=0)
     world = replaying(World(replace(calm, seed=32, world_seed=32, receivers=8, aircraft=24)), 60)
     world.frames["clock"] = 0
-    db = run(Mixture(32, "stalled", 0, 20.0, 0, "missing", "moving", False, False), world)
+    return run(Mixture(32, "stalled", 0, 20.0, 0, "missing", "moving", False, False), world)
+
+
+@pytest.mark.xfail(reason="slow-feed-second-seq", strict=True, raises=AssertionError)
+def test_beside_replays_slow_feeds_with_no_counters_get_nothing_judged_twice(beside_replays):
+    assert not beside_replays.sql(COSTS["uncounted twice"]).fetchall()
+
+
+def test_but_they_add_only_a_few_late_verdicts_on_the_replayed_aircraft(beside_replays):
+    db = beside_replays
     assert [kind for kind, query in WRONG.items() if db.sql(query).fetchall()] == []
     twice = db.sql(COSTS["uncounted twice"]).select("bytes[3:8]").fetchall()
     assert set(twice) <= set(db.sql("select bytes[3:8] from again where apart_s > 5").fetchall())
+    assert len(twice) <= 25
 
 
 def test_the_lone_messages_of_a_receiver_that_is_set_aside_keep_their_seq():

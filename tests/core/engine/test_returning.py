@@ -27,12 +27,21 @@ def behind(stage, start_s, end_s, by, **how):
     return stage
 
 
-def assert_judged_once(verdicts, clocked):
-    """With no counter it may be a replay, so a late verdict ends each silence of 2 s."""
+TWICE = pytest.mark.xfail(reason="slow-feed-second-seq", strict=True, raises=AssertionError)
+WITH_AND_WITHOUT_COUNTERS = pytest.mark.parametrize(
+    ("clocked", "may_fill_silences"),
+    [(True, False), (False, True), pytest.param(False, False, marks=TWICE)],
+)
+
+
+def assert_judged_once(verdicts, may_fill_silences):
+    """With no counter it may be a replay, so a late verdict may end each silence of 2 s."""
+    assert verdicts
     seen, last_time = set(), 0.0
     for verdict in verdicts:
         if verdict["frame"] in seen and not verdict["revision"]:
-            assert not clocked and verdict["seq"] is None and verdict["time"] > last_time + 1.7
+            assert may_fill_silences
+            assert verdict["seq"] is None and verdict["time"] > last_time + 1.7
         seen, last_time = seen | {verdict["frame"]}, max(last_time, verdict["time"])
 
 
@@ -109,20 +118,22 @@ def test_equal_bytes_over_ten_minutes_apart_are_two_messages():
     assert bodies(without_counters(stage).run()) == stage.frames
 
 
-@pytest.mark.parametrize("clocked", [True, False])
-@pytest.mark.parametrize(
-    ("start_s", "slow", "spread_s"),
-    [
-        pytest.param(25, [7], np.inf, id="one whose delay is unknown"),
-        pytest.param(0, [5, 6, 7], 0.02, id="three that agree"),
-    ],
-)
-def test_feeds_that_are_steadily_behind_give_no_second_verdict(start_s, slow, spread_s, clocked):
+def beside_slow_feeds(start_s, slow, spread_s, clocked):
     stage = Stage().fly(0, 30, by=range(3), clocked=clocked)
     stage.fly(30.5, 40, by=range(3), clocked=clocked)
     stage.model.clocks["island"][slow], stage.model.radios["delay_spread_s"][slow] = 0, spread_s
     behind(stage, start_s, 40, slow, clocked=clocked)
-    assert_judged_once((stage if clocked else without_counters(stage)).run(), clocked)
+    return (stage if clocked else without_counters(stage)).run()
+
+
+@pytest.mark.parametrize("clocked", [True, False])
+def test_a_feed_whose_steady_delay_is_unknown_gives_no_second_verdict(clocked):
+    assert set(judged(beside_slow_feeds(25, [7], np.inf, clocked)).values()) == {1}
+
+
+@WITH_AND_WITHOUT_COUNTERS
+def test_three_feeds_that_are_behind_alike_give_no_second_verdict(clocked, may_fill_silences):
+    assert_judged_once(beside_slow_feeds(0, [5, 6, 7], 0.02, clocked), may_fill_silences)
 
 
 def test_slow_feeds_whose_calibrated_clocks_show_their_delay_give_no_second_verdict():
@@ -142,19 +153,23 @@ def test_only_zeros_tell_a_replay_to_new_hearers_from_slow_feeds(zeroed, verdict
     assert [counts[frame] for frame in stage.frames[-10:]] == [verdicts] * 10
 
 
-@pytest.mark.parametrize("clocked", [True, False])
-def test_slow_feeds_that_come_only_once_the_others_have_lost_it_add_no_verdict(clocked):
+@WITH_AND_WITHOUT_COUNTERS
+def test_slow_feeds_that_come_only_once_the_others_have_lost_it_add_no_verdict(
+    clocked, may_fill_silences
+):
     stage, slow = Stage().fly(0, 30, by=range(3), clocked=clocked), [5, 6, 7]
     stage.fly(30.5, 40, by=range(3), clocked=clocked)
     stage.model.clocks["island"][slow] = 0
     behind(stage, 25, 40, slow, clocked=clocked)
     verdicts = (stage if clocked else without_counters(stage)).run()
-    assert_judged_once(verdicts, clocked)
+    assert_judged_once(verdicts, may_fill_silences)
     assert set(judged(verdicts)) == set(stage.frames) and not stage.incidents
 
 
-@pytest.mark.parametrize("clocked", [True, False])
-def test_feeds_that_are_behind_with_other_aircraft_give_no_second_verdict(clocked):
+@WITH_AND_WITHOUT_COUNTERS
+def test_feeds_that_are_behind_with_other_aircraft_give_no_second_verdict(
+    clocked, may_fill_silences
+):
     stage, slow = Stage(), [5, 6, 7]
     stage.fly(0, 30, by=range(3), clocked=clocked).fly(30.5, 40, by=range(3), clocked=clocked)
     behind(stage, 25, 40, slow, clocked=clocked)
@@ -166,7 +181,7 @@ def test_feeds_that_are_behind_with_other_aircraft_give_no_second_verdict(clocke
     ticks = (stage if clocked else without_counters(stage)).batches()
     verdicts = verdict_table(*(pipeline.judge(batch, now) for now, batch in ticks)).to_pylist()
     own = [verdict for verdict in verdicts if verdict["aircraft"] == f"{HEAD & 0xFFFFFF:06x}"]
-    assert_judged_once(own, clocked)
+    assert_judged_once(own, may_fill_silences)
 
 
 def test_a_loop_is_judged_though_its_hearers_are_behind_by_less_than_a_lap():

@@ -64,6 +64,16 @@ def test_so_they_are_on_bearings_that_may_echo(receivers, least_hz, fault):
     assert_inside(receivers, fault, 0, least_hz)
 
 
+FEW = pytest.mark.xfail(reason="sick-clock-misplaces-tracks", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    "fault", [pytest.param(each, marks=() if each == "drifts" else FEW) for each in FAULTS]
+)
+def test_and_four_such_hearers_give_a_point_every_two_seconds(fault):
+    assert_inside(4, fault, 0, 0.5)
+
+
 @pytest.mark.parametrize("seed", [1, 7])
 def test_and_on_a_jammed_coast_whose_clocks_slip_drift_and_echo_as_they_are_learned(seed):
     points = simulated(replace(CASES["unkind-coast"], seed=seed, world_seed=seed))[1]

@@ -273,13 +273,14 @@ def test_the_state_of_an_aircraft_stays_small(stage):
     assert empty < 12_000 and saved < 12 * 5_500 and held < 12 * 19_000
 
 
+@pytest.mark.parametrize("check_bytes", [0, 2])
 @pytest.mark.parametrize("count", [0, 1, 200_000])
-def test_a_checkpoint_keeps_every_current_memo_in_a_few_bytes(count):
+def test_a_checkpoint_keeps_every_current_memo_in_a_few_bytes(count, check_bytes):
     random, kept = np.random.default_rng(count), np.zeros(count, memos.MEMO)
     addresses = random.integers(-1 << 23, 1 << 23, 30)
     kept["key"] = random.choice(addresses, count) << 40 | random.integers(1 << 40, size=count)
     kept["value"], kept["until"] = random.integers(4, size=count), random.integers(9, 609, count)
-    kept["check"] = random.integers(1 << 16, size=count)
+    kept["check"] = random.integers(256**check_bytes, size=count)
     table, _ = memos.table_of(8.0, kept)
     snapshot = Engine().snapshot()._replace(memos=memos.current(table, 8.0))
     start = Progress(0.0, 0.0, {}, 0, Bookmark(0, 0))
@@ -287,4 +288,4 @@ def test_a_checkpoint_keeps_every_current_memo_in_a_few_bytes(count):
     assert sorted(decode_checkpoint(entry).snapshot.memos.tolist()) == sorted(kept.tolist())
     empty = encode_checkpoint(Checkpoint(0, start, Engine().snapshot(), joined([])))
     assert not any(map(len, decode_checkpoint(empty).snapshot[1:]))  # so it is only their layouts
-    assert len(entry) - len(empty) < 100 + (6 + 2) * count  # a check is two random bytes
+    assert len(entry) - len(empty) < 100 + (6 + check_bytes) * count  # random bytes do not pack

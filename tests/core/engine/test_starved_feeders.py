@@ -12,7 +12,7 @@ from skywatch.core.intake.records import BACKLOG, empty_batch, joined
 from skywatch.testbed.simulator.simulation import START
 from tests.core.engine.failures import healthy, run
 from tests.core.engine.stage import T0, Stage, cruise, first, late
-from tests.core.engine.test_promises import THIN
+from tests.core.engine.test_promises import EARLY, THIN
 from tests.core.engine.worlds import World
 
 
@@ -67,6 +67,7 @@ def test_feeders_that_all_run_at_half_pace_from_the_start_misdate_no_message(hal
     late = "from paired where time > sent + 10"
     assert not half_pace.sql(f"{late} and time_basis = 'sent'").fetchall()
     assert half_pace.sql(late).fetchall()  # these say that their time is only an arrival
+    assert not half_pace.sql(EARLY).fetchall()
 
 
 @pytest.mark.parametrize("connection", [0, 1], ids=["stays", "redials"])

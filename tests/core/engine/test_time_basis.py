@@ -6,7 +6,7 @@ import pytest
 from skywatch.core.intake.records import BACKLOG, YOUNG
 from tests.core.engine.mixtures import WRONG, Mixture, draw, run
 from tests.core.engine.stage import T0, Stage, cruise, first, late
-from tests.core.engine.test_repeats import assert_alike
+from tests.core.engine.test_repeats import assert_alike, without_counters
 
 
 def hovering(t):
@@ -40,6 +40,20 @@ def told(stage):
 def test_a_wait_that_may_be_a_pause_or_a_step_gives_only_the_arrival(how):
     assert_alike(queued(0, **how), queued(3, **how))
     assert told(queued(3, **how)) == [(t, "arrived") for t in np.arange(16, 26, 0.5)]
+
+
+def test_with_no_counter_a_place_on_the_track_gives_only_the_arrival():
+    """Dating by the place would be right in one world, and 3 s early in the other."""
+
+    def world(stale_s):
+        stage = Stage().fly(0, 10, clocked=False)
+        for beat, t in enumerate(np.arange(10, 20, 0.5)):
+            how = {"odd": beat % 2, "late_s": 6 - stale_s, "flags": BACKLOG, "clocked": False}
+            stage.send(t + stale_s, cruise(t), cruise(t), **how)
+        return without_counters(stage)
+
+    assert_alike(world(0), world(3))
+    assert told(world(3)) == [(t, "arrived") for t in np.arange(16, 26, 0.5)]
 
 
 def test_a_lone_counter_in_a_queue_is_believed_for_as_long_as_its_places_agree():

@@ -23,13 +23,17 @@ from tests.live.delivery.outcomes import (
 REGIONS = Regions(OPERATORS)
 
 
-def run(*outcomes, dispatcher=None):
+def step_of(*outcomes, dispatcher=None):
     dispatching = BothLoops(dispatcher or Dispatcher())
     for each in outcomes:
         dispatching.take(each, REGIONS.route(each))
     for now in outcomes[-1].issued + np.arange(10.0):
         dispatching.review(float(now), float(now))
-    return dispatching.alerting.unsaved.deliveries
+    return dispatching.alerting.unsaved
+
+
+def run(*outcomes, dispatcher=None):
+    return step_of(*outcomes, dispatcher=dispatcher).deliveries
 
 
 def told(deliveries, operator):
@@ -127,6 +131,9 @@ def test_a_checkpoint_and_the_deliveries_after_it_rebuild_the_dispatcher():
     original = Dispatcher()
     run(*outcomes[:20], dispatcher=original)
     rebuilt = unpack("test/1", pack("test/1", original), Dispatcher)
-    for delivery in run(*outcomes[20:], dispatcher=original):
+    step = step_of(*outcomes[20:], dispatcher=original)
+    for delivery in step.deliveries:
         rebuilt.apply(delivery)
-    assert replace(rebuilt, areas=original.areas, spells=original.spells) == original
+    rebuilt.save(step.spells)
+    assert step.spells
+    assert replace(rebuilt, areas=original.areas) == original  # events have news of their own

@@ -169,7 +169,7 @@ def test_with_no_fault_nearly_all_are_recorded_once_and_none_later(every_s, spre
         await asyncio.sleep(25)
         assert crowd.copies().min() == 1
         assert np.max(crowd.recorded_at - crowd.heard["server_time"]) < every_s + 0.1 + 0.4 * spread
-        assert crowd.needless_copies()[3 * PER_S :].mean() < 1.02
+        assert crowd.copies()[3 * PER_S :].mean() < 1.02
 
     simulate(scenario, 0, spread)
 
@@ -295,21 +295,24 @@ def test_a_late_connection_adds_almost_nothing(every_s):
         crowd.delays_s[0] = 8.0
         await asyncio.sleep(45)
         assert crowd.copies().min() == 1
-        assert crowd.needless_copies()[3 * PER_S :].mean() < 1.02
+        assert crowd.copies()[3 * PER_S :].mean() < 1.02
 
     simulate(scenario, 0)
 
 
 @pytest.mark.parametrize(("loss", "most_copies"), [(0, 1.06), (0.005, 1.15)])
 @pytest.mark.parametrize("every_s", [0.2, 0.4])
-def test_a_node_that_was_cut_off_drops_most_of_its_backlog(every_s, monkeypatch, loss, most_copies):
+@pytest.mark.parametrize("reads_first", [False, True])
+def test_a_node_that_was_cut_off_drops_most_of_its_backlog(
+    every_s, monkeypatch, loss, most_copies, reads_first
+):
     """Both record at the start and the return. A frame that either lacks spoils a whole run."""
     monkeypatch.setattr(recording, "OLD_RECEPTIONS", 8)  # so all of it would take six minutes
     monkeypatch.setattr(recording, "SIFTED_RECEPTIONS", 200)
 
     async def scenario(world):
         crowd = Crowd(world, 100, every_s)
-        crowd.loss, crowd.delays_s = loss, [0.1, 0.05, 0.0]
+        crowd.loss, crowd.delays_s = loss, [0.0, 0.05, 0.1] if reads_first else [0.1, 0.05, 0.0]
         await asyncio.sleep(5)
         world.isolate("a")
         await asyncio.sleep(60)
@@ -319,7 +322,7 @@ def test_a_node_that_was_cut_off_drops_most_of_its_backlog(every_s, monkeypatch,
         assert len(crowd.owed) > 99 * PER_S
         assert crowd.copies()[[*crowd.owed]].min() == 1
         heard_s, is_its_own = crowd.heard["server_time"] - START, crowd.heard["receiver"] % 3 != 0
-        copies = crowd.needless_copies()
+        copies = crowd.needless_copies() if reads_first else crowd.copies()
         assert copies[is_its_own & (heard_s > 5) & (heard_s < 65)].mean() < most_copies
         assert copies.mean() < most_copies
 
@@ -474,6 +477,18 @@ async def test_a_node_asks_only_for_the_receipts_of_what_it_has_in_hand_and_for_
         seconds += unpack_receipts(receipts)["second"].tolist()
         assert not len(*sifter.sift([part], wanted, receipts).left)
     assert sorted(seconds) == [*np.arange(20 - MARGIN_S, 80 + MARGIN_S) + START]
+
+
+@pytest.mark.parametrize("is_filed", [False, True], ids=["in memory", "on the disk"])
+async def test_a_receipt_is_forgotten_once_no_node_can_need_it(tmp_path, is_filed):
+    run, ledger = run_of_five(), Ledger(tmp_path)
+    run["server_time"] = START
+    ledger.add(receipts_of(run))
+    await ledger.tidy(START, START + (3600 if is_filed else 5))
+    assert ledger and any(tmp_path.iterdir()) == is_filed
+
+    await ledger.tidy(START + 3600, START + 3600)
+    assert not ledger and not any(tmp_path.iterdir())
 
 
 @pytest.mark.parametrize("damage", [lambda data: data[:-9], lambda data: data[:20] + data[21:]])

@@ -181,12 +181,15 @@ def test_an_addition_that_no_other_member_has_is_dropped(term):
 
 
 def test_every_server_gets_in_unless_an_addition_may_have_been_committed():
+    waiting = []
     for seed in SEEDS:
         lane = Lane(seed, False, (3, 4))
         if not crash_and_restart(seed, is_rough=True, lane=lane):
             added = max(lane.logs, key=lane.end)
             assert not lane.may_stand(added), seed
             assert sum(added in lane.members(machine) for machine in lane.logs) == 2, seed
+            waiting.append(seed)
+    assert len(waiting) <= 1
 
 
 def test_such_an_addition_must_be_waited_for():
