@@ -8,7 +8,8 @@ So when the aircraft was faintly heard again, and fell silent again, those opera
 **Cure.** The place is kept only until they have been told.
 
 **A wrong check.** The same run broke "lost is deserved" 18 times. A suspect's last verdict was `insufficient_coverage`, and so went only to the operator whose region it claimed. The other operator's `lost` rightly came 10 s after that message,
-but the check counted from the last verdict that its client was sent. It now also accepts 10 s of silence after a later verdict that the client was not sent.
+but the check counted from the last verdict that its client was sent. For a suspect, it now also accepts a `lost` in the silence after a later verdict that the client was not sent.
+My first version took any earlier silence, of any aircraft. An independent review showed that it passed a `lost` for one that was heard every second.
 
 **Test.** `test_it_is_lost_there_only_once_unless_it_is_placed_again` in tests/core/engine/test_lost.py.
 

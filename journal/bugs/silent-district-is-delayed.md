@@ -14,6 +14,7 @@ So jamming that deafens receivers shows `delayed` for up to two minutes, within 
 | Count a feed that answers probes for only 15 s. | A longer stall would say that all is on time. |
 | Take neighbours that hang up as a sign that the path is clear. | It fits our simulator, in which half do, and nothing else that we know of. |
 
-**The rig** now lets such a patch hang up, if it has three receivers or more. Those that drop out elsewhere still stay connected, and no check was changed. The same run then kept all three promises.
+**The rig.** To confirm the cause, we let that patch hang up, and seeds 7302, 7411 and 7412 then kept all three promises. That change is not kept, since it would hide what users can meet.
+So "on time" and the two promises about `delayed` and a data centre are expected to fail where a jammed patch has enough receivers, as in `medium`. CI's `small` has two. `python -m benchmarks.failover` cuts data centres with no jamming.
 
 **Test.** `test_a_district_that_goes_deaf_cannot_be_told_from_one_that_stalls_so_it_is_delayed_too` in tests/live/scoring/test_lacks.py stages both.

@@ -14,10 +14,7 @@ import pyarrow.parquet as pq
 
 from skywatch.core.intake.frames import frame_bytes
 from skywatch.core.intake.records import FRAME
-from skywatch.live.scoring.lacks import MAJORITY
 from skywatch.testbed.simulator import beast, live
-from skywatch.testbed.simulator.earth import apart_m
-from skywatch.testbed.simulator.faults import Fault
 from skywatch.testbed.simulator.simulation import Simulation
 from tests.faults.habits import HabitualLinks
 from tests.faults.record import FLOOD, FLOOD_ADDRESSES, MOVED
@@ -36,7 +33,6 @@ def run_feeders(part, folder, scenario, crowd, addresses, together, start, stop)
         kind = partial(UnevenLinks, path) if uneven else HabitualLinks
         links = partial(kind, feeding, folder / MOVED["feed"], addresses)
         stack.enter_context(mock.patch.object(live, "Links", links))
-        stack.enter_context(mock.patch.object(live, "_outages", _outages))
         sent = stack.enter_context(_table_file(folder / f"sent-{part[0]}.parquet"))
         messages = stack.enter_context(_table_file(folder / "messages.parquet"))
         writing = stack.enter_context(ThreadPoolExecutor(1))
@@ -53,21 +49,6 @@ def run_feeders(part, folder, scenario, crowd, addresses, together, start, stop)
     ]
     lines = msgspec.json.Encoder().encode_lines(rows)
     (folder / f"connections-{part[0]}.jsonl").write_bytes(lines)
-
-
-def _outages(simulation, usual=live._outages):
-    """A jammed district's receivers all hang up, if they are enough to pass for a stall.
-
-    Those elsewhere still stay connected. See journal/bugs/silent-district-is-delayed.md.
-    """
-    scenario, faults, radios = simulation.scenario, simulation.faults, simulation.receivers
-    count = round(scenario.jamming.dropout * len(radios)) // 3 if scenario.jamming else 0
-    if count < MAJORITY:
-        return usual(simulation)
-    district = np.argsort(apart_m(*scenario.centre, radios["lat"], radios["lon"]))[:count]
-    gone = np.isin(faults["receiver"], np.intersect1d(district, simulation.feeding))
-    gone &= (faults["kind"] == Fault.DROPOUT) & (faults["size"] == scenario.jamming.lasts_s)
-    return np.append(usual(simulation), faults[gone])
 
 
 def _until(stop, seconds):

@@ -190,11 +190,11 @@ select due as time, client, id, what, stood_s from untold where backlog;
 -- promise: lost is deserved
 -- `lost` comes only 10 s after the last message that a client was told of, and with none between.
 -- One between is excused if the cluster was then `delayed`, or `partial` and no healthy ingest node heard it.
--- The silence may also follow verdicts that were not for this client, as a fading suspect's last are not.
+-- A fading suspect's last verdicts may be for another client, so the silence that is going on may follow those.
 with ended as materialized (from told join judged using (id, aircraft) where lost_at is not null),
 fading as (
-    select aircraft, id, seq, first_seen from judged where not late and not outvoted
-    qualify lead(first_seen, 1, 'inf') over (partition by aircraft order by seq) >= first_seen + 10
+    select aircraft, id, seq, first_seen, lead(first_seen, 1, 'inf') over (partition by aircraft order by seq) as heard_again
+    from judged where not late and not outvoted qualify heard_again >= first_seen + 10
 ),
 shown as (select round(time) as second, bool_or(delayed) as delayed from statuses where delayed or partial group by all)
 select lost_at as time, client, id, lost_at - first_seen as unheard_s from ended where lost_at < first_seen + 10
@@ -204,7 +204,8 @@ from ended e join judged n on n.aircraft = e.aircraft and n.seq > e.seq and n.fi
 where not n.outvoted and not exists (
     from shown where second between e.first_seen + 9 and e.first_seen + 11 and (delayed or n.hidden)
 ) and not exists (
-    from fading f where f.aircraft = e.aircraft and f.seq > e.seq and f.first_seen + 10 <= e.lost_at
+    from fading f where f.aircraft = e.aircraft and f.seq > e.seq and e.lost_at between f.first_seen + 10 and f.heard_again + 5
+        and e.id in (select id from verdicts where verdict = 'suspect' or incident is not null)
         and not exists (from told t where t.client = e.client and t.id = f.id)
 )
 group by all;
