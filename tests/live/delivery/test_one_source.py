@@ -6,7 +6,7 @@ import pytest
 from skywatch.formats.reports import Footprint
 from skywatch.formats.steps import encode_step
 from skywatch.live.delivery.source import Flights, fit
-from tests.live.delivery.airspace import Airspace, Disc
+from tests.live.delivery.airspace import KM_S, Airspace, Disc
 from tests.live.delivery.outcomes import BEGAN
 from tests.live.delivery.test_bounds import parked, pulse
 from tests.live.delivery.test_editions import indexed
@@ -90,6 +90,29 @@ def test_faults_in_its_area_do_not_keep_an_event_open():
     (event,) = sky.described()
     assert (event.ending, event.spoofed_until) == ("recovered", pytest.approx(stopped, abs=5))
     assert [each.area_event for each in faults] == [None] * 3
+
+
+def test_victims_that_fly_on_without_a_fix_do_not_hold_a_small_event_open():
+    sky, across_km = Airspace(60, 100), np.random.default_rng(1).uniform(-40, 40, 60)
+    sky.at, sky.km_s[:], sky.stuck[::2] = -550 + 20 * np.arange(60) + 1j * across_km, KM_S, True
+    sky.run(50)
+    sky.discs.append(Disc(0, 62))
+    sky.run(540)
+    assert len(sky.going_on()) == 1
+    sky.discs.clear()
+    sky.run(300)
+    assert [each.ending for each in sky.described()] == ["recovered"]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_spoofer_that_begins_to_jam_further_out_says_so(seed):
+    sky = Airspace(45, 400, seed)
+    away_km = np.sort(abs(sky.at))
+    sky.discs.append(Disc(0, away_km[8], "spoofed"))
+    sky.run(20)
+    sky.discs.insert(0, Disc(0, away_km[18]))
+    sky.run(10)
+    assert [(each.kind, each.renewal) for each in sky.described()] == [("jamming", "jams")]
 
 
 def unrelated_spoofs(sky, count):

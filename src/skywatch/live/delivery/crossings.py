@@ -60,7 +60,7 @@ class Crossings:
         area = area._replace(radius_km=max(area.radius_km, _NARROWEST_KM))
         away_km = length(scene.present[members] - area.middle)
         is_known = np.isfinite(scene.last_placed[members])
-        is_there = np.where(is_known, away_km <= area.radius_km + _LEFT_KM, True)
+        is_there = ~is_known | (away_km <= area.radius_km + min(_LEFT_KM, area.radius_km / 2))
         is_there &= scene.is_tracked[members] | (
             length(scene.heard[members] - area.middle) <= area.radius_km + 1.5 * HEARD_WITHIN_KM
         )

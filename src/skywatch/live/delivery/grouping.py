@@ -10,7 +10,6 @@ from collections.abc import Iterable
 from typing import Final, NamedTuple
 
 import numpy as np
-import scipy
 
 from skywatch.base.jit import Array
 from skywatch.formats.alerts import EventNews
@@ -37,9 +36,9 @@ _STRUCK_BEFORE, _ONLY_OFF = 4.0, 0.25  # the odds for a known victim; and for AD
 _BRIEF, _REPEATED = 0.01, 0.1  # for a spell that is brief so far; and for a receiver that flickers
 _RENAMING_ODDS = 20.0
 _SHARES = np.array([[0.05], [0.2], [0.5]])  # of its victims, on whom a source may have one effect
-_TURNED_UP, _RESUMED, _STEADY = 0.05, 20.0, 100.0  # a known source's odds against a new one's
+_RESUMED = 20.0  # the odds of a source that has paused, against a new one's
 _ALIKE = 20.0  # the most that one falsehood adds to those, since two spoofers may share it
-_LATELY_S, _TOUCHING_KM = 30.0, 60.0
+_TOUCHING_KM = 60.0
 
 
 class Area(NamedTuple):
@@ -151,11 +150,7 @@ def log_odds_of_one(scene: Scene, one: Array, other: Array, on: float | None = N
     if on is None:
         odds, log_fit = 1.0, Reach(scene, both).log_fit
     else:
-        # One that stays as it is strikes a few at once now and then, by chance.
-        since = max(onset(scene, other) - _LATELY_S, onset(scene, one) + BURST_S)
-        per_s = scene.goes_on[one].sum() / _CROSSING_S, (scene.since[one] > since).sum() / _LATELY_S
-        steady = _STEADY * scipy.special.pdtrc(len(other) - 1, 2 * BURST_S * max(per_s))
-        odds, log_fit = on * (_TURNED_UP + steady) + (1 - on) * _RESUMED, first.log_fit_with(second)
+        odds, log_fit = on + (1 - on) * _RESUMED, first.log_fit_with(second)
     odds *= min(np.median(scene.falsehoods.odds(other, one)), _ALIKE)
     return math.log(odds) + log_fit - first.log_fit - second.log_fit
 
@@ -217,12 +212,13 @@ def timely(scene: Scene, crowd: Array, source: Source) -> Array:
 
 
 def are_one(scene: Scene, one: Source, other: Source) -> bool:
-    """Two that were seen to come on at different times must be from one place."""
+    """Two that were seen to come on at different times must be far more surely from one place."""
     if not _may_touch(one.area, other.area):
         return False
     first, second = sorted((one, other), key=lambda each: each.since)
     is_new = second.was_seen_to_start(scene) and second.since > first.since + SAME_STROKE_S
-    return log_odds_of_one(scene, first.members, second.members, 1.0 if is_new else None) > MERGING
+    log_odds = log_odds_of_one(scene, first.members, second.members, 1.0 if is_new else None)
+    return log_odds > MERGING - PARTING * is_new
 
 
 def _is_sudden(scene: Scene, rows: Array) -> bool:
