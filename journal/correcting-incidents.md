@@ -26,6 +26,7 @@ This replaced the three tests by which a look decided what had been told. Every 
 | Hold it for as long as the look is owed. | Not built. At full size that is minutes, in which a second spoof would join the first. |
 | Close a spoof that is cut by a look's end unless more is owed. | It failed a test at once. A span can be owed again for other hearers, and two finished spoofs then became one. The look now says whether it cut the spoof. |
 | Lengthen the look until the spoof ends. | Not built. Its case must fit in one message. |
+| Let any finding that meets an incident widen it. | With useless clocks, a look took the leap back for a new spoof, and up to 30 s of honest flight became part of the spell. A bare leap after a known spoof now widens nothing. |
 | Know a told episode by its bytes alone. | It [lost an alert](bugs/same-spot-spoof-unalerted.md). |
 
 ## Measured

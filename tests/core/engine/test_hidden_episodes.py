@@ -171,6 +171,16 @@ def test_a_pause_or_a_recovery_that_a_backlog_hid_shows_in_the_spells(hidden):
     assert times == pytest.approx([40, 60, 82, 100], abs=3)
 
 
+def test_without_clocks_a_hidden_leap_back_is_no_further_spoofing():
+    stage = flight([(40, 200, 20)], [(190, 240, 250)], 260)
+    stage.model.clocks["island"] = 0
+    stage._rows = [
+        (*row[:2], row[2] + 999 * (k * k % 97), *row[3:]) for k, row in enumerate(stage._rows)
+    ]
+    ((_, until, _),) = incidents_of(stage)
+    assert until < 201
+
+
 def test_a_message_that_is_convicted_as_it_arrives_prolongs_no_spoof():
     stage = Stage().fly(0, 20).fly(20, 30, claim := partial(cruise, north_km=150))
     stage.model.radios["zero"] = stage.model.radios["zero_ends"] = 0  # so no time is proven

@@ -12,6 +12,7 @@ from skywatch.core.engine.callsigns import callsign_of
 from skywatch.core.engine.episodes import LATEST_ALERT_S, Episodes, covered_until, span_of
 from skywatch.core.engine.judging import arrears, incidents
 from skywatch.core.engine.judging.context import Tick, Work
+from skywatch.core.engine.judging.reasons import EVIDENCE, Reason
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.outcome import Found, IncidentChange, incident_id
 from skywatch.core.engine.roster import Roster
@@ -151,6 +152,8 @@ def _take(aircraft: Record, past: Episodes, found: Found, issued: float) -> list
             evidence = f"{found.evidence} {_FOUND_LATE}"
             opened = replace(change, incident=name, state="opened", evidence=evidence)
             return [opened, _closed(opened, found)] if is_over else [opened]
+    if _may_be_return(found, known_until):
+        return []
     incidents.widen(incident, since, until)
     changes = _widened(change := replace(change, incident=name), found, known_from, known_until)
     if found.ending and not found.is_cut and until > known_until - _SAME_S:
@@ -165,9 +168,15 @@ def _widened(
 ) -> list[IncidentChange]:
     since, until = span_of(found)
     is_news = since < known_from - _SAME_S or until > known_until + _SAME_S
-    is_news |= len(found.stretches) > 1
+    is_news = (is_news or len(found.stretches) > 1) and not _may_be_return(found, known_until)
     times = {"spoofed_from": min(since, known_from), "spoofed_until": max(until, known_until)}
     return [replace(change, state="widened", **times)] if is_news and found.reach else []
+
+
+def _may_be_return(found: Found, known_until: float) -> bool:
+    """A look that knows of no earlier spoof takes the leap back from it for another."""
+    is_leap = found.evidence.startswith(EVIDENCE[Reason.LEAP][0])
+    return is_leap and not found.told_as and span_of(found)[0] > known_until
 
 
 def _closed(change: IncidentChange, found: Found) -> IncidentChange:
