@@ -34,6 +34,7 @@ webhook or store wrote no key, later runs needed none, and `--without-secrets` w
 We first kept a folder plain, since a leak needs a second failure, and a lost key needs only the one that backups are for. But that left volunteers' homes to an option and a warning, and they have no say in either.
 So a new backup is now encrypted, with its key beside the folder, where a plain `restore` finds it. **The cost is the first row's:** a job that begins a new folder and keeps only that has no backup. Every run names the key, and the changelog has the step.
 A job that brings an earlier backup up to date is unchanged.
+We first took a folder for new if it had no logs' file. An independent test showed that a refused run leaves an empty one, so the next was plain in silence, and that a plain backup whose damaged logs were deleted was marked encrypted, and stranded. It is now new only if no run has finished and it has no segment.
 
 **Open.** Any member's folder controls the cluster. Whoever overhears a plain Beast feeder can still feed as it. The default storage server is still a third party's build.
 

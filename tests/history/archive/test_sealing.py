@@ -144,17 +144,28 @@ def test_only_its_owner_can_read_a_backup_in_a_folder_that_all_may_enter(run, tm
     assert len(modes) > 2 and set(modes) == {0o600}
 
 
-@pytest.mark.parametrize("was_plain", [False, True])
+@pytest.mark.parametrize("before", ["nothing", "refused", "plain", "plain, its logs deleted"])
 def test_a_new_backup_is_encrypted_by_default_and_an_earlier_one_stays_as_it_is(
-    run, tmp_path, monkeypatch, was_plain
+    run, tmp_path, monkeypatch, before
 ):
-    if was_plain:
-        run(lambda rig: back_up(rig, tmp_path / "backup"))
+    async def story(rig):
+        await asyncio.sleep(100)
+        if before == "refused":
+            (tmp_path / "backup.key").mkdir()
+            with pytest.raises((InputError, OSError)):
+                await back_up(rig, tmp_path / "backup", encrypt=True)
+            assert not Backup(tmp_path / "backup").is_marked_encrypted()
+        elif before != "nothing":
+            await back_up(rig, tmp_path / "backup")
+
+    run(story)
+    if "deleted" in before:
+        (tmp_path / "backup" / LOGS_FILE).unlink()
     monkeypatch.setattr(backup_command, "back_up", backing_up := mock.AsyncMock())
     monkeypatch.setattr(backup_command, "_about_key", mock.Mock(return_value=None))
     config, out = mock.Mock(folder=tmp_path), str(tmp_path / "backup")
     backup_command.command.callback(config, out, None, "", True, None, None)
-    assert backing_up.call_args.args[1].encrypt != was_plain
+    assert backing_up.call_args.args[1].encrypt != before.startswith("plain")
 
 
 @pytest.mark.xfail(reason="secrets-spread", strict=True, raises=AssertionError)

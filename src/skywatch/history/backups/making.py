@@ -48,9 +48,9 @@ async def copy_cluster(
     with SavedLogs.writing(backup.folder, config.layout.cluster_id, form) as saved:
         if backup.encrypt and not saved.is_encrypted():
             raise InputError("that backup was begun without --encrypt: back up to a new place")
-        if backup.encrypt and backup.key_file and not is_marked:
-            await asyncio.to_thread(backup.mark_encrypted)
         unlock(saved, backup.key_file)
+        if backup.encrypt and not is_marked:
+            await asyncio.to_thread(backup.mark_encrypted)
         earlier, seal = saved.spans(), sealing(saved, backup.key_file)
         for _ in range(ROUNDS):
             with contextlib.suppress(Trimmed):

@@ -47,8 +47,10 @@ class Backup(NamedTuple):
 
     @property
     def is_new(self) -> bool:
-        """Whether no run has finished in a store, or begun in a folder."""
-        return not (self.folder / LOGS_FILE).exists()
+        """Whether no run has finished, or left a segment in a folder."""
+        with contextlib.suppress(InputError), SavedLogs.reading(self.folder):
+            return False
+        return not any((self.home / ARCHIVE_FOLDER).glob("segments/*/*/manifest.json"))
 
     @property
     def key_file(self) -> Path | None:
