@@ -27,3 +27,6 @@ Each of these showed in one run or a few. None has a known cause or a test, and 
 | false incidents | Three more were unconfirmed. | `cold-drags` 13 and 140243; `cheap-clocks` 140201 |
 | track | One aircraft of 360 was followed at a second place, 130 km out, for 56 points. | [sick clocks](bugs/sick-clock-misplaces-tracks.md) |
 | status | After a real loss of power, `status` passed 31 to 65 s after the repair. On six machines, `delayed` showed for a moment 47 s after two had returned. | [pairs of faults](pairs-of-faults.md) |
+| two verdicts | Four of 60 million messages, all sent in one second while shards were 30 s behind, got a late verdict after 13 s and another after 41 s. | [the whole, on capped links](where-the-time-goes.md#the-fifth-table) |
+| pages | After a rolling upgrade from 0.6, two Slack pages got no end. After going back, one incident was not paged. | independent tests of upgrades, once each |
+| lost frames | `skywatch feed` dropped its last 0.2 s of unread frames on SIGTERM, and a reboot with its clock a minute back exported two receptions twice. | an independent test of the core |

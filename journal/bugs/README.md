@@ -5,7 +5,6 @@ One file for each: how it showed, its cause, and what was tried.
 ## Open
 
 - [archive-looks-take-minutes](archive-looks-take-minutes.md): At full size, a second look that reads the archive takes minutes
-- [backlog-spoof-cut-short](backlog-spoof-cut-short.md): Where a backlog hides one end of a spoof, its alerts leave that part out
 - [blind-geometries](blind-geometries.md): Some spoofs that few receivers can check get no alert
 - [cold-drag-is-clean](cold-drag-is-clean.md): In a regional drag at a cold start, some aircraft are `clean` beyond their resolution
 - [counters-slow-alike](counters-slow-alike.md): Counters that are all 2% slow pass for a growing queue
@@ -13,7 +12,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [event-reads-every-spell](event-reads-every-spell.md): An event's details and report read every spell that it has had
-- [events-merge-without-end](events-merge-without-end.md): Neighbouring jammers' events merge into one, thousands of kilometres wide
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
@@ -23,32 +21,24 @@ One file for each: how it showed, its cause, and what was tried.
 - [growth-stragglers](growth-stragglers.md): At growth, a few verdicts take up to 82 s with no fault
 - [honest-drifts-alerted](honest-drifts-alerted.md): Honest aircraft are alerted as drifting, where clocks are cheap or hearers few
 - [late-district-believes-offset](late-district-believes-offset.md): At a large network's start, clocks can believe a shared offset
-- [late-victim-after-event-until](late-victim-after-event-until.md): An event gains a victim a minute after its own end
 - [lone-counter-never-sent](lone-counter-never-sent.md): No message of an area's only counter has `time_basis: sent`
 - [long-outage-spoof-unalerted](long-outage-spoof-unalerted.md): A spoof that waited out a long outage was recorded, and never alerted
-- [long-spoof-two-incidents](long-spoof-two-incidents.md): A spoof that takes two looks gets two incidents, or is cut short
-- [manoeuvres-open-jamming](manoeuvres-open-jamming.md): Trainers that mask their own antennas open events of jamming
 - [mixed-faults-remain](mixed-faults-remain.md): Worlds of mixed faults still break a promise now and then
 - [never-catches-up](never-catches-up.md): With two connections at peak, one fault could leave the cluster behind for good
 - [one-failure-breaks-5-s](one-failure-breaks-5-s.md): One failure at peak can hold verdicts past the promised times
-- [own-faults-prolong-event](own-faults-prolong-event.md): Aircraft's own faults keep a spoofer's event open
 - [paused-guest-misdates](paused-guest-misdates.md): A pause of one virtual machine doubled verdicts, misdated them, and stopped every track
 - [quarantine-slow-or-blind](quarantine-slow-or-blind.md): Some sick receivers are quarantined late, or never
 - [radios-pause-alike](radios-pause-alike.md): Two busy radios that pause alike pass for two feeds in a queue
 - [redial-evades-flood-limits](redial-evades-flood-limits.md): Dialling again gave fresh flood allowances
 - [refill-holds-verdicts](refill-holds-verdicts.md): Refilling an empty disk is slow, and can hold verdicts
 - [rescore-differs-round-a-stop](rescore-differs-round-a-stop.md): `rescore` by the same release changes over 1% of verdicts near a start or a stop
-- [revised-alert-loses-callsign](revised-alert-loses-callsign.md): An alert that follows a revision can have no callsign, though the aircraft has one
 - [secrets-spread](secrets-spread.md): Secrets lie in more places than they need to
 - [separate-delays-are-late](separate-delays-are-late.md): With each copy delayed separately, too many messages are late
 - [shaded-antennas-convict](shaded-antennas-convict.md): Without clocks, antennas that are shaded on one side open incidents on honest aircraft
 - [shared-address-is-degraded](shared-address-is-degraded.md): Two aircraft with one address can be listed as degraded
 - [short-spoof-in-backlog-missed](short-spoof-in-backlog-missed.md): A spoof of under 80 km that only backlogs show could be missed
 - [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
-- [silence-opens-area-event](silence-opens-area-event.md): Unrelated spoofs become an event when their region's feeds fall silent
 - [slow-export-of-one](slow-export-of-one.md): One aircraft's verdicts, and a worldwide month's totals, were slow
-- [spoof-ends-at-arrival](spoof-ends-at-arrival.md): A spoof that waited in queues is said to have lasted until one of its messages arrived
-- [spoofer-called-jamming](spoofer-called-jamming.md): One aircraft's own fault turns a spoofer's event into `jamming`
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
 - [starved-clock-understates](starved-clock-understates.md): Clocks that learn from few aircraft can be further apart than they state
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
@@ -106,6 +96,7 @@ For each, a test stages two worlds that give the same bytes.
 - [asterix-refuses-broadcast](asterix-refuses-broadcast.md): `asterix` said only "Permission denied" for a broadcast address
 - [asterix-silent-after-fast-clock](asterix-silent-after-fast-clock.md): `asterix` could go silent for good, and never said that it was not heard
 - [asterix-silent-after-outage](asterix-silent-after-outage.md): After an outage, `asterix` fetched verdicts only to drop them
+- [authority-alone-forges-layout](authority-alone-forges-layout.md): The authority's key alone could give a machine a layout
 - [backlog-fills-wrong-gap](backlog-fills-wrong-gap.md): A backlog with no counter judged its last repeats twice, and not those that were missing
 - [backlog-ids-misorder](backlog-ids-misorder.md): After a large backlog, messages were numbered against both orders
 - [backlog-leap-convicts](backlog-leap-convicts.md): An honest aircraft that seemed to leap within a backlog got an incident
@@ -113,6 +104,7 @@ For each, a test stages two worlds that give the same bytes.
 - [backlog-misroutes-suspects](backlog-misroutes-suspects.md): In a tick that caught up, a suspect was not sent where its verdict put it
 - [backlog-names-nobody](backlog-names-nobody.md): An aircraft that was heard only in a backlog never had a callsign
 - [backlog-spell-misrouted](backlog-spell-misrouted.md): A jam in a backlog was listed for operators who were never sent its aircraft
+- [backlog-spoof-cut-short](backlog-spoof-cut-short.md): Where a backlog hid one end of a spoof, its alerts left that part out
 - [backlog-spoof-dropped](backlog-spoof-dropped.md): A spoof in a backlog got no alert if its aircraft had another episode
 - [backup-mixes-two-histories](backup-mixes-two-histories.md): After a folder was put back from a copy, `backup` kept the abandoned history
 - [bad-fix-among-neighbours](bad-fix-among-neighbours.md): Among spoofed neighbours, a bad fix of under a second opened an incident
@@ -219,6 +211,7 @@ For each, a test stages two worlds that give the same bytes.
 - [event-outlasts-its-incidents](event-outlasts-its-incidents.md): An event stayed open after its last incident had closed
 - [event-swallows-older-spoof](event-swallows-older-spoof.md): An event took in an older spoof
 - [event-swallows-spoof](event-swallows-spoof.md): A new spoof vanished under an acknowledged event
+- [events-merge-without-end](events-merge-without-end.md): Neighbouring jammers' events merge into one, thousands of kilometres wide
 - [evidence-crowd-all-fail](evidence-crowd-all-fail.md): Many evidence queries at once all failed, with the wrong cause
 - [evidence-cut-by-delay](evidence-cut-by-delay.md): Delayed verdicts were missing from evidence that said it was complete
 - [evidence-misses-delayed-spoof](evidence-misses-delayed-spoof.md): An incident that opened after a stall had evidence without its spoof
@@ -300,7 +293,9 @@ For each, a test stages two worlds that give the same bytes.
 - [healed-cut-says-on-time](healed-cut-says-on-time.md): A machine was healed while only cut off, and statuses said that all was on time
 - [healed-pause-loses](healed-pause-loses.md): A machine that was paused until it was healed lost all that its feeders sent meanwhile
 - [healed-return-closes-feeders](healed-return-closes-feeders.md): A healed machine's return closed its feeders' only connections
+- [healing-says-delayed](healing-says-delayed.md): A healing made every operator `delayed` for 9 s
 - [height-misread](height-misread.md): A height of 1,200 was saved as 1.2 m
+- [hidden-pause-is-spoofed](hidden-pause-is-spoofed.md): A pause in a spoof that only a backlog showed was part of its spell
 - [hidden-tab-alarms-late](hidden-tab-alarms-late.md): A console in a background tab counted an alarm up to a minute late
 - [history-half-told](history-half-told.md): A dated search gave other facts about one incident
 - [honest-airway-false-incidents](honest-airway-false-incidents.md): Traffic on one airway moved correct sites to their mirror image
@@ -356,6 +351,7 @@ For each, a test stages two worlds that give the same bytes.
 - [late-turn-misdated](late-turn-misdated.md): A turning aircraft's late verdicts had the wrong `time`
 - [late-verdict-unrouted](late-verdict-unrouted.md): A late verdict with no position missed its aircraft's operator
 - [late-verdicts-overlooked](late-verdicts-overlooked.md): `rescore` and exports by area overlooked what was judged over ten minutes late
+- [late-victim-after-event-until](late-victim-after-event-until.md): An event gains a victim a minute after its own end
 - [late-watcher-pages-every-victim](late-watcher-pages-every-victim.md): While events were worked out late, every victim of one spoofer was paged by itself
 - [later-operator-paged-twice](later-operator-paged-twice.md): An operator that an event reached later was paged for its first victim too
 - [later-step-blinds-look](later-step-blinds-look.md): A second look lost its clocks to a step that was still to come
@@ -375,14 +371,17 @@ For each, a test stages two worlds that give the same bytes.
 - [logout-deletes-proof](logout-deletes-proof.md): A logout deleted a running server's proof
 - [lone-frozen-backlog-unjudged](lone-frozen-backlog-unjudged.md): A frozen aircraft's backlog got no verdicts if its hearers heard no other
 - [lone-replay-goes-silent](lone-replay-goes-silent.md): The only aircraft in its sky went silent, and was `lost`, once its own track was replayed to it
+- [lone-spoof-blamed-on-jammer](lone-spoof-blamed-on-jammer.md): An unrelated spoof inside a jam was announced as "Jamming has begun to spoof"
 - [lone-stamp-loses-queue](lone-stamp-loses-queue.md): A timestamp that is too high can cost a queued feed part of its lag
 - [long-cut-judges-twice](long-cut-judges-twice.md): After a cut of ten minutes, some of its messages get a second, late verdict
 - [long-entries-keep-twins](long-entries-keep-twins.md): Large clusters record both connections' copies
 - [long-entry-extra-verdict](long-entry-extra-verdict.md): A long entry of a reception log gave a repeat three verdicts
 - [long-lines-stop-clients](long-lines-stop-clients.md): A client with the usual limit on a line could not resume the verdict stream
+- [long-spoof-two-incidents](long-spoof-two-incidents.md): A spoof that took two looks got two incidents, or was cut short
 - [long-spool-taken-for-flood](long-spool-taken-for-flood.md): A long spool that was dated before its feed's last frame was taken for a flood
 - [look-names-honest-verdict](look-names-honest-verdict.md): A second look's alert named the verdict of an honest message
 - [looks-never-end](looks-never-end.md): At full size no second look ended, and the learner held 10 GiB
+- [looks-stall-every-stream](looks-stall-every-stream.md): After a cut of the whole `world`, overdue second looks kept every alert stream `stalled`
 - [loop-in-backlog-unjudged](loop-in-backlog-unjudged.md): A looping claim's lap got no verdicts, if it came in a backlog
 - [looping-spoof-unjudged](looping-spoof-unjudged.md): A spoof that played one stretch of track again and again lost verdicts
 - [lost-authority-blocks-replace](lost-authority-blocks-replace.md): With the authority's key lost, a dead machine could be neither replaced nor removed
@@ -399,6 +398,7 @@ For each, a test stages two worlds that give the same bytes.
 - [low-claim-tracks-mirror-image](low-claim-tracks-mirror-image.md): A false low altitude put a track on its mirror image
 - [machines-outage-hides-spoof](machines-outage-hides-spoof.md): A spoof that came and went while two machines were down was never alerted
 - [made-up-aerodrome-codes](made-up-aerodrome-codes.md): NOTAMs and pages named aerodromes by made-up codes
+- [manoeuvres-open-jamming](manoeuvres-open-jamming.md): Trainers that mask their own antennas open events of jamming
 - [many-passes-spoil-every-cell](many-passes-spoil-every-cell.md): One busy cell could make every cell of a region seem open
 - [mark-covers-unseen-renewal](mark-covers-unseen-renewal.md): A mark on several incidents covered a renewal that nobody had seen
 - [mark-hides-new-spoof](mark-hides-new-spoof.md): A mark hid a new, far larger spoof of the same aircraft
@@ -475,6 +475,7 @@ For each, a test stages two worlds that give the same bytes.
 - [overlapping-backups-roll-back](overlapping-backups-roll-back.md): Of two backups to one store that overlapped, the older replaced the newer
 - [overload-convicts](overload-convicts.md): A machine that could not carry its load alerted honest aircraft
 - [overload-judges-twice](overload-judges-twice.md): In an overload, a message whose copies waited at two ingest nodes got two late verdicts
+- [own-faults-prolong-event](own-faults-prolong-event.md): Aircraft's own faults keep a spoofer's event open
 - [pacific-region-inverted](pacific-region-inverted.md): A wide or tall region across the antimeridian was read as the rest of the world
 - [padded-callsign-evades-fleet](padded-callsign-evades-fleet.md): A callsign with a leading space was shown as FIN77, and was not in the fleet FIN
 - [padding-holds-up-alerts](padding-holds-up-alerts.md): Padding for proxies held up alerts on a thin line
@@ -491,6 +492,7 @@ For each, a test stages two worlds that give the same bytes.
 - [period-drops-jammed-frames](period-drops-jammed-frames.md): A period left out the frames of jammed aircraft
 - [periods-export-twice](periods-export-twice.md): Exports of periods that meet had receptions twice
 - [portless-nodes-end-order](portless-nodes-end-order.md): Ingest nodes with no ports outvoted those with feeders
+- [ports-picked-twice](ports-picked-twice.md): Two clusters that began together could pick one block of ports
 - [prefix-fleet-gets-no-warnings](prefix-fleet-gets-no-warnings.md): A fleet of callsigns got no warnings
 - [prefix-fleet-misses-lost](prefix-fleet-misses-lost.md): After a stall of over a minute, a fleet of callsigns was not sent `lost`
 - [pressure-altitude-false-incidents](pressure-altitude-false-incidents.md): Warm air over a city opened incidents on honest aircraft
@@ -568,6 +570,7 @@ For each, a test stages two worlds that give the same bytes.
 - [returning-centre-deposes-busy-lanes](returning-centre-deposes-busy-lanes.md): A data centre's return deposed the lanes that had kept four replicas
 - [reused-id-reads-predecessor](reused-id-reads-predecessor.md): A new operator with a revoked one's id read its alerts and notes
 - [reused-name-holds-balance](reused-name-holds-balance.md): A machine added under a removed machine's name was no storage member for five minutes
+- [revised-alert-loses-callsign](revised-alert-loses-callsign.md): An alert that followed a revision could have no callsign, though the aircraft had one
 - [revision-postdates-copy](revision-postdates-copy.md): A revision named copies that had arrived before its `time`
 - [revocation-drops-unread](revocation-drops-unread.md): A revocation drops what a paused node has not yet read
 - [revoked-feeder-judged-after-cut](revoked-feeder-judged-after-cut.md): What a revoked feeder sent to a cut-off data centre was judged
@@ -584,6 +587,7 @@ For each, a test stages two worlds that give the same bytes.
 - [route-narrows-in-the-north](route-narrows-in-the-north.md): Routes and circles were too narrow in the north
 - [row-number-names-operator](row-number-names-operator.md): A region with no `id` property took its row's number
 - [safe-blames-earlier-release](safe-blames-earlier-release.md): On one server, `machines safe` blamed an earlier release
+- [same-spot-spoof-unalerted](same-spot-spoof-unalerted.md): A hidden spoof got no alert if it claimed the same spot as another
 - [sample-mistakes-engine](sample-mistakes-engine.md): After an upgrade was undone and done again, `replay --sample` drew verdicts that it could not compute
 - [sampled-verdicts-unreceived](sampled-verdicts-unreceived.md): A test found 278 of 1,000 replayed verdicts unreceived
 - [saved-site-says-not-connected](saved-site-says-not-connected.md): Saving a site said that the receiver was not connected
@@ -620,6 +624,7 @@ For each, a test stages two worlds that give the same bytes.
 - [signal-fractions-become-unknown](signal-fractions-become-unknown.md): Signal levels from 0 to 1 were read as unknown
 - [signed-out-falls-silent](signed-out-falls-silent.md): A console that was signed out fell silent
 - [silence-counts-as-recovery](silence-counts-as-recovery.md): Victims that were next heard sound, far away, ended their event
+- [silence-opens-area-event](silence-opens-area-event.md): Unrelated spoofs become an event when their region's feeds fall silent
 - [silent-receivers-hide-gap](silent-receivers-hide-gap.md): Receivers that fell silent but stayed connected hid much of their gap
 - [since-skips-verdicts](since-skips-verdicts.md): `export verdicts --since` could leave out the period's first verdicts
 - [six-tabs-starve-console](six-tabs-starve-console.md): Six tabs of the console show no new incident once the other gateway dies
@@ -649,6 +654,7 @@ For each, a test stages two worlds that give the same bytes.
 - [small-spoof-cleared-and-reopened](small-spoof-cleared-and-reopened.md): A steady 720 m spoof was cleared, and opened again
 - [small-untruths](small-untruths.md): Small false statements in the console
 - [sparse-copies-left-out](sparse-copies-left-out.md): On sparse real feeds, a verdict leaves out copies of its own message
+- [spoof-ends-at-arrival](spoof-ends-at-arrival.md): A spoof that waited in queues was said to have lasted until one of its messages arrived
 - [spoof-in-spools-unseen](spoof-in-spools-unseen.md): A spoof that came in one spool after another opened no incident
 - [spoof-unseats-sound-sites](spoof-unseats-sound-sites.md): A spoof gets sound sites near their mirror images set aside
 - [spoofed-neighbours-convict-honest](spoofed-neighbours-convict-honest.md): On a thin coast, spoofed aircraft got their honest neighbours incidents
@@ -656,6 +662,7 @@ For each, a test stages two worlds that give the same bytes.
 - [spoofed-start-never-alerted](spoofed-start-never-alerted.md): If most aircraft had offsets of their own when clocks were learned, none was alerted
 - [spoofed-then-jammed-misplaced](spoofed-then-jammed-misplaced.md): A spoofed aircraft that lost its fix was placed up to 138 km out, with a radius under 1 km
 - [spoofed-twice-silent](spoofed-twice-silent.md): An aircraft spoofed to one place a second time got no verdicts
+- [spoofer-called-jamming](spoofer-called-jamming.md): One aircraft's own fault turns a spoofer's event into `jamming`
 - [spoofing-outlasts-spoofer](spoofing-outlasts-spoofer.md): A victim that stayed wrong kept its event open, and widened its NOTAM
 - [spool-late-under-on-time](spool-late-under-on-time.md): After an outage, no status covered what `skywatch feed` still held
 - [stale-census](stale-census.md): An aircraft that came back was counted where it had been lost
