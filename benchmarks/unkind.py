@@ -199,7 +199,7 @@ def _summary(total: Grade, compared: Array) -> dict[str, object]:
         {name.removesuffix("_share").replace("_", " "): shown(name, row[name]) for name in names}
         | overall
         | {
-            name: f"{beyond[rows].mean():.2%}" if rows.any() else ""
+            name: f"{beyond[rows].mean():.2%} of {rows.sum():,}" if rows.any() else ""
             for name, rows in groups.items()
         }
     )

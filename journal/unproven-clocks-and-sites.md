@@ -75,4 +75,4 @@ Each cell is 24ade7bd; now. The resolution is the median of well-covered honest 
 - Three of the third row's four are of one world, where [dragged teachers convict](bugs/dragged-teacher-convicts.md).
 - `everyday`, `thin-coasts` and real timing were not measured again. The source grew by about 65 lines, of which 25 are the simulator's.
 
-What is left needs a doubt of each *link* between clocks. A clock states what its own teachers could hide, but the gap between two groups is taught only by the few aircraft that both hear.
+What was left needed a doubt of each *link* between clocks. A clock states what its own teachers could hide, but [the gap between two groups](gaps-between-sites.md) is taught only by the few aircraft that both hear.
