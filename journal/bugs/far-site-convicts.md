@@ -5,7 +5,7 @@ Found by an independent test of detection on twelve coasts, with a simulator of 
 **Cause.** Only two or three aircraft had passed that site. Its clock took up the error towards the first, and the others left the site anywhere along a curve. The survey took the point of that curve which was nearest to the listing, 1.8 km from it, and stated 2.5 km.
 That figure was the prior's, and the traffic had shown nothing of it. The judge excused such a site by 40 km at most, and by less near a bearing that had been tried. The next aircraft came from another side, with a gap of 105 km.
 
-**Fix.** A site that is in doubt by over 500 m may be any distance out. A misfit convicts only if the sites that are known contradict the claim by themselves, or if four or more ranges meet at another place. That replaced the rule for aircraft within 20 km of such a site.
+**Fix.** A site that is in doubt by over 500 m may be any distance out. A misfit convicts only if the sites that are known contradict the claim by themselves, or if four or more ranges meet at another place. That was [later eased](thin-start-spoof-unalerted.md) for a site that the traffic holds closely in one direction.
 
 Our simulator had few sites that far out, and its coasts were too busy. It now has the hardship `blunders`, and `benchmarks.unkind` has the family `far-sites`. [The journal](../unproven-clocks-and-sites.md#sites-that-are-far-out) has the figures.
 

@@ -7,7 +7,8 @@ Found by an independent test of detection: six unconfirmed incidents in 3,070 fl
 **Cause.** In our copies of those worlds it was nearly always an echo that set in gradually, which two or three clocks cannot tell from a drag-off.
 Seed 97007 of `poor-coast` was a smaller case: a gap of 300 m between two clocks that looked from almost one direction, one of which had just been learned again.
 In seed 700018 of `cold-drags`, one of three hearers had an echo of 800 m that was setting in, and a neighbour's clock was out by as much while it stated 72 m.
+In seed 900077, the clocks were true, and three neighbours had echoes of 670 to 870 m. In 900128 an echo of 420 m set in.
 
 **Fix so far.** A small error must be [likelier than echoes and slips](../odds-against-echoes.md), by thirty to one, and [known echoes count for little](../known-echoes.md).
 
-Tests: tests/core/engine/test_echoes.py, which has seed 140205, and seed 160017 as an expected failure in test_open_bugs.py.
+Tests: tests/core/engine/test_echoes.py, which has seed 140205. Seeds 900077, 900128 and 160017 are one expected failure, in test_open_bugs.py.

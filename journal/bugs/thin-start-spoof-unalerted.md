@@ -14,6 +14,7 @@ That was too much. Two aircraft do leave a site anywhere along a curve, but the 
 | more | 2,460 | 26,464 |
 
 **Fix.** A site that is held to 200 m in one direction may convict, though it does not count towards `confirmed`. The test's four skies are alerted in 2 to 5 s again.
+Sixty fresh `far-sites` worlds from seed 931000 had one false incident in 911 hours, a drift that was there before.
 
 **A wrong first try.** Such a site can still be some kilometres out along its curve. One of 5 km convicted an aircraft that flew over its listing, in test_shared_errors.py. So it does not count within 20 km of the aircraft.
 

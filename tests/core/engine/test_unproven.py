@@ -39,16 +39,28 @@ def test_nor_is_a_sparser_one_whose_groups_part_by_6_km_though_each_is_well_taug
     assert grade.counts["honest_clean"] > 0.2 * grade.counts["honest"]
 
 
-@pytest.mark.parametrize("seed", range(8))
-def test_clocks_that_follow_a_drag_across_a_gap_between_sites_do_not_make_it_clean(seed):
-    inland_km = np.random.default_rng(seed).uniform(40, 140, 7)
-    stage = among(*zip(inland_km, (-330, -250, -170, -90, 190, 260, 330), strict=True))
+def assert_clean_only_within_resolution(seed, north_km, followed):
+    """An aircraft is dragged north, and each clock takes up so many times that error."""
+    inland_km = np.random.default_rng(seed).uniform(40, 140, len(north_km))
+    stage = among(*zip(inland_km, north_km, strict=True))
     for t in np.arange(0, 100, 0.5):
-        stage.clock_errors_s[4:7] = -1.75 * DRAG_M_S * t / LIGHT_M_S
-        stage.send(t, passing_by(0, 1e-3 * DRAG_M_S * t)(t), passing_by(0, 0)(t), range(7))
+        stage.clock_errors_s[:] = np.multiply(followed, -DRAG_M_S * t / LIGHT_M_S)
+        claim, truth = passing_by(0, 1e-3 * DRAG_M_S * t)(t), passing_by(0, 0)(t)
+        stage.send(t, claim, truth, range(len(north_km)))
     clean = [verdict for verdict in stage.run() if verdict["verdict"] == "clean"]
     assert len(clean) > 100
     assert all(1e3 * v["resolution_km"] > DRAG_M_S * (v["time"] - T0) for v in clean)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_clocks_that_follow_a_drag_across_a_gap_between_sites_do_not_make_it_clean(seed):
+    north_km = -330, -250, -170, -90, 190, 260, 330
+    assert_clean_only_within_resolution(seed, north_km, [0] * 4 + [1.75] * 3)
+
+
+@pytest.mark.xfail(reason="cold-drag-is-clean", strict=True, raises=AssertionError)
+def test_nor_do_those_that_follow_it_across_two_gaps():
+    assert_clean_only_within_resolution(1, (-340, -270, -40, 30, 240, 320), (0, 0, 1, 1, 2, 2))
 
 
 @pytest.mark.parametrize(
