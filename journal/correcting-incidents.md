@@ -10,7 +10,7 @@ Every aircraft that three counters heard throughout its spoofs must have the sam
 
 | change | what takes it |
 | --- | --- |
-| `widened`, of an open incident | The dispatcher repeats the latest alert as `updated`, with the new times. So the aircraft does not seem to jump back to where the look saw it. |
+| `widened`, of an open incident | The dispatcher repeats the latest alert as `updated`, with the new times and largest offset. So the aircraft does not seem to jump back to where the look saw it. |
 | `widened`, of any | Its spell widens, and the index moves the incident's start to that of its spell. |
 | `paused` | Spells part and end by the look's own clean verdicts. |
 
@@ -27,6 +27,7 @@ This replaced the three tests by which a look decided what had been told. Every 
 | Close a spoof that is cut by a look's end unless more is owed. | It failed a test at once. A span can be owed again for other hearers, and two finished spoofs then became one. The look now says whether it cut the spoof. |
 | Lengthen the look until the spoof ends. | Not built. Its case must fit in one message. |
 | Let any finding that meets an incident widen it. | With useless clocks, a look took the leap back for a new spoof, and up to 30 s of honest flight became part of the spell. A bare leap after a known spoof now widens nothing. |
+| Correct only the times, and give `paused` only with a wider incident. | An independent test found both wrong. An aircraft that was 150 km out behind a cut stayed at 3 km in every alert, and 45 s of hidden honest flight stayed in a spell. |
 | Know a told episode by its bytes alone. | It [lost an alert](bugs/same-spot-spoof-unalerted.md). |
 
 ## Measured
@@ -35,7 +36,7 @@ With the first form of this, none of 811 well-heard aircraft differed in 52 skie
 
 ## What is left
 
-- An incident that had closed keeps its alerts' times in `/v1/incidents`, though a search finds it by the whole.
+- An incident that had closed keeps its alerts' times and offsets in `/v1/incidents`, though a search finds it by the whole.
 - A spell takes a correction only while the watcher remembers it, which is for 30 minutes.
 - A second spoof that begins during the 25 s of waiting renews the incident, and does not open another.
 - If live verdicts convict a later spoof before the look comes, with no 30 s of clean ones issued between, the two stay one incident.

@@ -7,6 +7,6 @@ A spell whose recovery was hidden could also end `unheard`.
 
 **Fix.** A finding lists its stretches, each with the clean time after it. The tick passes those to the spells.
 
-A look that adds nothing to a spoof's times still tells nothing of its recovery, so that spell may end `unheard`.
+A look that finds just the known times of an incident still tells nothing of its recovery, so that spell may end `unheard`.
 
 **Test:** `test_a_pause_or_a_recovery_that_a_backlog_hid_shows_in_the_spells` in tests/core/engine/test_hidden_episodes.py.

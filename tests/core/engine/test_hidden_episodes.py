@@ -181,6 +181,22 @@ def test_without_clocks_a_hidden_leap_back_is_no_further_spoofing():
     assert until < 201
 
 
+def test_a_long_hidden_pause_parts_the_spells_of_the_incident_that_outlasted_it():
+    stage = flight([(35, 60, 150), (105, 150, 150)], [(50, 110, 125)], 200)
+    with_teachers(stage, 130).run()
+    spells = sorted(alerts_of(stage)[1], key=lambda each: each.since)
+    times = [time - T0 for each in spells for time in (each.since, each.last_seen)]
+    assert times == pytest.approx([35, 60, 105, 150], abs=3)
+
+
+def test_a_larger_offset_that_only_a_backlog_shows_renews_the_incident():
+    stage = flight([(35, 55, 3), (55, 75, 150), (75, 130, 3)], [(53, 78, 100)], 140)
+    with_teachers(stage, 100).run()
+    alerts = alerts_of(stage)[0]
+    assert alerts[0].largest_offset_km < 5 and alerts[-1].largest_offset_km > 100
+    assert alerts[-1].renewed > T0 + 100
+
+
 def test_a_message_that_is_convicted_as_it_arrives_prolongs_no_spoof():
     stage = Stage().fly(0, 20).fly(20, 30, claim := partial(cruise, north_km=150))
     stage.model.radios["zero"] = stage.model.radios["zero_ends"] = 0  # so no time is proven

@@ -115,12 +115,6 @@ def take_findings(
         if slot != NONE and issued <= found.time + LATEST_ALERT_S:
             past.note(taken := _take(roster.sky.aircraft[slot], past, found, issued))
             changes += taken
-            if taken and found.reach and (found.stretches[1:] or taken[0].state == "widened"):
-                like = replace(taken[0], state="paused", ending=None, true_lat=None, true_lon=None)
-                for since, until, time in found.stretches:
-                    changes.append(
-                        replace(like, spoofed_from=since, spoofed_until=until, time=time)
-                    )
     return changes
 
 
@@ -140,7 +134,8 @@ def _take(aircraft: Record, past: Episodes, found: Found, issued: float) -> list
     )
     if not (name and found.told_as == name):
         if known := past.meeting(address, since, reach, found.told_as):
-            return _widened(replace(change, incident=known[0], ending="cleared"), found, *known[1:])
+            change = replace(change, incident=known[0], ending="cleared")
+            return [] if _may_be_return(found, known[2]) else _added(change, found, *known[1:])
         if found.told_as:  # it closed under an earlier engine
             return []
         over_at = float(incident["closed"]) if incident["closed"] > known_until else math.inf
@@ -151,26 +146,34 @@ def _take(aircraft: Record, past: Episodes, found: Found, issued: float) -> list
             name = incident_id(address, began or incidents.adopt(incident, found, issued))
             evidence = f"{found.evidence} {_FOUND_LATE}"
             opened = replace(change, incident=name, state="opened", evidence=evidence)
-            return [opened, _closed(opened, found)] if is_over else [opened]
+            closed = [_closed(opened, found)] if is_over else []
+            return [opened, *closed, *_added(opened, found, since, until)]
     if _may_be_return(found, known_until):
         return []
-    incidents.widen(incident, since, until)
-    changes = _widened(change := replace(change, incident=name), found, known_from, known_until)
+    is_larger = incidents.widen(incident, change)
+    change = replace(change, incident=name, **incidents.so_far(incident))
+    changes = _added(change, found, known_from, known_until, is_larger)
     if found.ending and not found.is_cut and until > known_until - _SAME_S:
         incident["closed"] = until + incidents.CLEARING_S
         if not found.told_as:  # what verdicts have convicted, only verdicts clear
-            changes.append(_closed(incidents.close(incident, change), found))
+            incident["began"] = 0
+            changes.append(_closed(change, found))
     return changes
 
 
-def _widened(
-    change: IncidentChange, found: Found, known_from: float, known_until: float
+def _added(
+    change: IncidentChange, found: Found, since: float, until: float, is_larger: bool = False
 ) -> list[IncidentChange]:
-    since, until = span_of(found)
-    is_news = since < known_from - _SAME_S or until > known_until + _SAME_S
-    is_news = (is_news or len(found.stretches) > 1) and not _may_be_return(found, known_until)
-    times = {"spoofed_from": min(since, known_from), "spoofed_until": max(until, known_until)}
-    return [replace(change, state="widened", **times)] if is_news and found.reach else []
+    """What the finding adds to an incident that had these times, and to its spells."""
+    first, last = span_of(found)
+    times = {"spoofed_from": min(first, since), "spoofed_until": max(last, until)}
+    is_news = is_larger or first < since - _SAME_S or last > until + _SAME_S
+    changes = [replace(change, state="widened", **times)] * is_news
+    if is_news or found.stretches[1:] or first > since + _SAME_S or last < until - _SAME_S:
+        like = replace(change, state="paused", ending=None, true_lat=None, true_lon=None)
+        for first, last, time in found.stretches:
+            changes.append(replace(like, spoofed_from=first, spoofed_until=last, time=time))
+    return changes if found.reach else []
 
 
 def _may_be_return(found: Found, known_until: float) -> bool:

@@ -4,7 +4,6 @@ import numpy as np
 
 from skywatch.base.jit import Array, kernel
 from skywatch.core.engine.carryover import lasting_changes
-from skywatch.core.engine.episodes import span_of
 from skywatch.core.engine.judging import incidents
 from skywatch.core.engine.judging.records import Sky
 from skywatch.core.engine.judging.silence import LEEWAY_S, ON_ITS_WAY_S
@@ -41,7 +40,7 @@ def take_up(roster: Roster, outcome: Outcome) -> None:
         incident = roster.sky.aircraft["incident"][slot]
         if slot != NONE and change.incident == incident_id(address, int(incident["began"])):
             if change.state in ("widened", "paused"):
-                incidents.widen(incident, *span_of(change))
+                incidents.widen(incident, change)
                 continue
             incidents.recall(incident, change)
             if change.offset_km is None:  # the first engines gave none, so nothing has tripled

@@ -30,7 +30,7 @@ REMEMBER_MEMBERS_S = 1800.0
 LATELY_S = 15.0
 """An aircraft's older spells still count for this long after their end, so as to find an event."""
 _THIN_S = 10
-_TIMES = "issued", "spoofed_from", "spoofed_until"
+_WIDENED = "issued", "spoofed_from", "spoofed_until", "largest_offset_km"
 _MOST_EVENTS = 4  # in which one aircraft still counts: the latest that struck it
 
 
@@ -146,12 +146,12 @@ class Dispatcher(msgspec.Struct):
         """Each must be applied before the next is asked for."""
         for change in (each for each in outcome.incidents if each.state != "paused"):
             is_new = change.incident not in self.open
-            if change.state == "widened" and not is_new:
-                times = {name: getattr(change, name) for name in _TIMES}
-                yield replace(self.open[change.incident].latest, state="updated", **times)
+            latest = None if is_new else self.open[change.incident].latest
+            renewed = max((latest and latest.renewed) or 0.0, change.renewed or 0.0) or None
+            if latest and change.state == "widened":
+                wider = {name: getattr(change, name) for name in _WIDENED}
+                yield replace(latest, state="updated", renewed=renewed, **wider)
             elif change.incident not in self.closed and is_new == (change.state == "opened"):
-                renewed = None if is_new else self.open[change.incident].latest.renewed
-                renewed = max(filter(None, (renewed, change.renewed)), default=None)
                 yield replace(Alert.of(change, None), renewed=renewed)
 
     def _repeat(self, name: str, now: float, **changes: object) -> Delivery:

@@ -41,6 +41,7 @@ PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof i
 _GROWTH, _GROWN_KM = 3.0, 10.0  # the second, so that a drag-off is not renewed at every stage
 _LARGER, _LARGER_KM = 1.25, 1.0
 _NO_CHANGE = -1
+_TIMES = "spoofed_from", "spoofed_until", "renewed"
 
 
 @inner
@@ -198,21 +199,27 @@ def _open_found(incident: Incident, since: float, until: float, issued: float) -
     interrupt(incident)
 
 
-def widen(incident: Record, since: float, until: float) -> None:
-    """Take such a spoof into the open incident."""
+def widen(incident: Record, found: IncidentChange) -> bool:
+    """Take such a spoof into the open incident. Returns whether its offset is worth telling."""
+    since, until = found.spoofed_from or found.time, found.spoofed_until or found.time
     if until > max(incident["spoofed_until"], incident["clean_from"]):
         incident["clean_s"] = incident["clean_at"] = 0.0
     incident["spoofed_from"] = min(incident["spoofed_from"], since)
     incident["spoofed_until"] = max(incident["spoofed_until"], until)
+    told_km, offset_km = incident["largest_offset_km"], found.largest_offset_km or 0.0
+    if offset_km > max(_GROWTH * told_km, _GROWN_KM):
+        incident["renewed"] = found.issued
+    if is_larger := offset_km > max(_LARGER * told_km, told_km + _LARGER_KM):
+        incident["largest_offset_km"] = offset_km
+    return bool(is_larger)
 
 
-def close(incident: Record, found: IncidentChange) -> IncidentChange:
-    """A second look has seen the open incident end. Returns its finding with what else is known."""
-    known = {name: float(incident[name]) or None for name in ("spoofed_from", "spoofed_until")}
-    known["largest_offset_km"] = round(float(incident["largest_offset_km"]), 1)
-    incident["began"] = 0
+def so_far(incident: Record) -> dict[str, object]:
+    """Its facts, for a change that no verdict has caused."""
+    times = {name: float(incident[name]) or None for name in _TIMES}
+    largest_km = round(float(incident["largest_offset_km"]), 1)
     confidence = "confirmed" if incident["confirmed"] else "unconfirmed"
-    return replace(found, confidence=confidence, **known)
+    return {**times, "confidence": confidence, "largest_offset_km": largest_km}
 
 
 @inner
