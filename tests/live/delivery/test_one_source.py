@@ -8,8 +8,10 @@ from skywatch.formats.steps import encode_step
 from skywatch.live.delivery.source import Flights, fit
 from tests.live.delivery.airspace import KM_S, Airspace, Disc
 from tests.live.delivery.outcomes import BEGAN
+from tests.live.delivery.test_area_events import ring
 from tests.live.delivery.test_bounds import parked, pulse
 from tests.live.delivery.test_editions import indexed
+from tests.live.delivery.test_jamming import Sky
 from tests.live.delivery.test_open_spells import still_open
 from tests.live.delivery.troubled_skies import TroubledSky
 
@@ -113,6 +115,29 @@ def test_a_spoofer_that_begins_to_jam_further_out_says_so(seed):
     sky.discs.insert(0, Disc(0, away_km[18]))
     sky.run(10)
     assert [(each.kind, each.renewal) for each in sky.described()] == [("jamming", "jams")]
+
+
+def test_so_does_one_that_begins_to_within_seconds():
+    sky = Sky()
+    sky.run(7, ring(8, "opened"))
+    sky.lose(10)
+    sky.listed[0]["since"] = sky.listed[0]["fix_time"] = sky.now - 2  # it is listed after a while
+    sky.run(10)
+    assert [(each.kind, each.renewal) for each in sky.described()] == [("jamming", "jams")]
+
+
+@pytest.mark.parametrize("lasts_s", [12, 30])
+def test_a_small_source_that_aircraft_cross_one_by_one_keeps_its_event(lasts_s):
+    sky, turns = Airspace(47, 260), np.exp(2.4j * np.arange(22))
+    sky.at[22:] += 40 * sky.at[22:] / abs(sky.at[22:])
+    sky.km_s[22:], sky.km_s[:22] = 0, KM_S * turns
+    sky.at[:6] = 5j * turns[:6]
+    aside_km = np.sqrt(15**2 - (KM_S * lasts_s / 2) ** 2)
+    sky.at[6:22] = turns[6:] * (1j * aside_km - KM_S * (90 + 35 * np.arange(16)))
+    sky.discs.append(Disc(0, 15))
+    sky.run(400)
+    (event,) = sky.described()
+    assert event.state == "opened" and event.aircraft_count >= 14
 
 
 def unrelated_spoofs(sky, count):

@@ -27,7 +27,7 @@ UNLIKE_ODDS: Final = 0.2
 """Of a falsehood. One that is unlike an event's is left out, or the event's mark would hide it."""
 SAME_STROKE_S: Final = 3 * BURST_S
 """Spells that began within this of one another may have been struck as one source came on."""
-MERGING, PARTING = 2.0, -3.0
+MERGING, PARTING = 2.0, -7.0
 """The log of the odds of one source, on which events that are known are merged or parted."""
 
 _CROSSING_S = 200.0  # in which a source that stays on strikes as many again
@@ -36,6 +36,7 @@ _STRUCK_BEFORE, _ONLY_OFF = 4.0, 0.25  # the odds for a known victim; and for AD
 _BRIEF, _REPEATED = 0.01, 0.1  # for a spell that is brief so far; and for a receiver that flickers
 _RENAMING_ODDS = 20.0
 _SHARES = np.array([[0.05], [0.2], [0.5]])  # of its victims, on whom a source may have one effect
+_NEW = -1.0  # a crowd is a new source's below this log of the odds for each known one
 _RESUMED = 20.0  # the odds of a source that has paused, against a new one's
 _ALIKE = 20.0  # the most that one falsehood adds to those, since two spoofers may share it
 _TOUCHING_KM = 60.0
@@ -121,7 +122,10 @@ def explained(
     at_once = (scene.is_news[victims] & (abs(scene.since[victims] - start) <= BURST_S)).sum()
     # Had it been on sooner, it would have struck others meanwhile, and those of a stroke by then.
     missed = len(victims) * (start - since) / _CROSSING_S + at_once * (at_once >= FEWEST) * 2
-    on = np.maximum(np.where(since < start - BURST_S, np.exp(-missed.clip(0)), on), _OFF)
+    # With nobody unharmed in its reach, nothing shows that it is off, or that a spell is too brief.
+    unrefuted = math.exp(-reach.unharmed)
+    on = np.where(since < start - BURST_S, np.exp(-missed.clip(0)), np.maximum(on, unrefuted))
+    on = np.maximum(on, _OFF)
     is_stroke = (scene.seen_to_begin & scene.is_witnessed)[rows] & (at_once > 1)
     is_stroke &= abs(since - start) <= BURST_S
     odds = reach.shares(scene, rows) * np.where(is_stroke, 0.5 / BURST_S, on / _CROSSING_S)
@@ -131,7 +135,7 @@ def explained(
         odds *= likeness * (is_stroke | (likeness >= UNLIKE_ODDS))
         odds[is_spoofed] /= max(1.0, 10 * scene.lone_spoofs_per_hour)
     odds[np.isin(scene.aircraft[rows], scene.aircraft[members])] *= _STRUCK_BEFORE
-    odds[scene.is_brief[rows] & ~is_stroke] *= _BRIEF
+    odds[scene.is_brief[rows] & ~is_stroke] *= max(_BRIEF, unrefuted)
     odds[scene.is_repeated[rows]] *= _REPEATED
     odds[~scene.is_witnessed[rows]] *= _ONLY_OFF
     return np.asarray(odds * _usual(scene, members, rows, odds))
@@ -189,7 +193,7 @@ def parted(scene: Scene, rows: Array, below: float, kept: int) -> Array:
 
 def source_of(scene: Scene, crowd: Array, sources: Iterable[Source]) -> Source | None:
     """Returns the likeliest that explains a crowd better than a new one would."""
-    began, found = onset(scene, crowd), dict[float, Source | None]({0.0: None})
+    began, found = onset(scene, crowd), dict[float, Source | None]({_NEW: None})
     # A drag is found late, and its victims are dated by that.
     is_stroke = _is_sudden(scene, crowd) and not scene.falsehoods.is_small[crowd].all()
     for source in sources:
@@ -212,13 +216,11 @@ def timely(scene: Scene, crowd: Array, source: Source) -> Array:
 
 
 def are_one(scene: Scene, one: Source, other: Source) -> bool:
-    """Two that were seen to come on at different times must be far more surely from one place."""
-    if not _may_touch(one.area, other.area):
-        return False
+    """Two that were seen to come on at different times have been told apart already."""
     first, second = sorted((one, other), key=lambda each: each.since)
-    is_new = second.was_seen_to_start(scene) and second.since > first.since + SAME_STROKE_S
-    log_odds = log_odds_of_one(scene, first.members, second.members, 1.0 if is_new else None)
-    return log_odds > MERGING - PARTING * is_new
+    is_new = second.since > first.since + SAME_STROKE_S and second.was_seen_to_start(scene)
+    may_be = not is_new and _may_touch(one.area, other.area)
+    return may_be and log_odds_of_one(scene, first.members, second.members) > MERGING
 
 
 def _is_sudden(scene: Scene, rows: Array) -> bool:

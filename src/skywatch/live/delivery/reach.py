@@ -72,6 +72,8 @@ class Reach:
         within_km = math.dist(self.middle, self._grid[0]) + WIDEST_KM
         exposed = scene.exposed(among, at_any_height=True)
         self._spared = _spared(scene, members, exposed, self.middle, within_km)
+        spread_km = np.quantile(length(self._struck.places - self.middle), 0.9)
+        self.unharmed = int((length(scene.census.places[exposed] - self.middle) < spread_km).sum())
         fits = self._fits(self._grid)
         self.log_fit = float(_log_sum(fits)) + math.log(cell_km2 / _ANYWHERE_KM2)
         self._shares = np.exp(fits - _log_sum(fits)) @ _profiles()[0]

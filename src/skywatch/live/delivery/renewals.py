@@ -12,6 +12,7 @@ from skywatch.live.delivery.scene import Scene
 
 Renewal: TypeAlias = Literal["grew", "moved", "resumed", "spoofs", "jams"]
 
+_HOLDS_S = 3.0  # for which a receiver may keep its fix, once a source has come on
 _PAUSE_S = 20.0  # a source that stops for less than this only pulses
 _FEWEST, _NARROWEST_KM = 5, 50.0  # a smaller event may double or move by chance
 
@@ -22,8 +23,8 @@ def renewal_by(scene: Scene, source: Source, joining: Array) -> Renewal | None:
     if len(spoofed) and news.summary.spoofed_count == 0:
         return "spoofs"
     began = float(scene.since[joining].max())
-    has_lost_fix = any(scene.spells[row].effect == "no_fix" for row in joining.tolist())
-    if has_lost_fix and news.summary.kind == "spoofing" and began > source.since + BURST_S:
+    lost = scene.since[joining[scene.effects[joining] == scene.NO_FIX]]
+    if len(lost) and news.summary.kind == "spoofing" and np.median(lost) > source.since + _HOLDS_S:
         return "jams"
     if began <= news.marked_at.time + SAME_STROKE_S:
         return None

@@ -209,11 +209,12 @@ class Watch:
         changes: dict[str, Any] = {
             "issued": now,
             "spoofed_from": float(scene.since[rows].min(initial=summary.spoofed_from)),
+            "spoofed_until": float(scene.since[rows].max(initial=summary.spoofed_until)),
             "incident_count": summary.incident_count + len(incidents),
         }
         if len(belated := rows[scene.learned[rows] > scene.since[rows]]):
             until = float(np.median(scene.last_seen[belated]))
-            changes["spoofed_until"] = max(summary.spoofed_until, until)
+            changes["spoofed_until"] = max(changes["spoofed_until"], until)
         if heir_of:
             other = self._areas.events[heir_of]
             gained, told = other.aircraft, other.summary
