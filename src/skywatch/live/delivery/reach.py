@@ -11,6 +11,7 @@ import math
 from typing import Final, NamedTuple
 
 import numpy as np
+import scipy
 
 from skywatch.base.jit import Array
 from skywatch.live.delivery.scene import Scene
@@ -75,8 +76,9 @@ class Reach:
         spread_km = np.quantile(length(self._struck.places - self.middle), 0.9)
         self.unharmed = int((length(scene.census.places[exposed] - self.middle) < spread_km).sum())
         fits = self._fits(self._grid)
-        self.log_fit = float(_log_sum(fits)) + math.log(cell_km2 / _ANYWHERE_KM2)
-        self._shares = np.exp(fits - _log_sum(fits)) @ _profiles()[0]
+        log_sum = float(scipy.special.logsumexp(fits))
+        self.log_fit = log_sum + math.log(cell_km2 / _ANYWHERE_KM2)
+        self._shares = np.exp(fits - log_sum) @ _profiles()[0]
 
     def shares(self, scene: Scene, rows: Array) -> Array:
         """Returns the share of the aircraft that it strikes, where each of these spells began.
@@ -98,8 +100,8 @@ class Reach:
     def log_fit_with(self, other: "Reach") -> float:
         """Returns the `log_fit` of both, if they are from one place but of any two strengths."""
         grid, cell_km2 = _grid(np.concatenate([self._struck.places, other._struck.places]))
-        both = np.add(*(_log_sum(each._fits(grid), axis=1) for each in (self, other)))
-        return float(_log_sum(both)) + math.log(cell_km2 / _ANYWHERE_KM2)
+        both = sum(scipy.special.logsumexp(each._fits(grid), axis=1) for each in (self, other))
+        return float(scipy.special.logsumexp(both)) + math.log(cell_km2 / _ANYWHERE_KM2)
 
     def _fits(self, transmitters: Array) -> Array:
         """By place and profile, the log of the chance that it strikes just those that it did."""
@@ -166,7 +168,3 @@ def _spared(
 
 def _step(count: int) -> int:
     return max(math.ceil(count / _MOST), 1)
-
-
-def _log_sum(logs: Array, axis: int | None = None) -> Array:
-    return np.asarray(np.log(np.exp(logs - logs.max()).sum(axis=axis) + 1e-300) + logs.max())
