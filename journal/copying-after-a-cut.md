@@ -118,3 +118,40 @@ At 0.55 ns for a byte through a socket with TLS and 1.3 for one on a disk, that 
 Over half of the sockets' bytes are relayed, and only [connections between the nodes](messaging-cost.md#bulk-and-the-routes) would remove those.
 
 Caching the ranking of servers, and counting traffic without Prometheus, would save about 6% of a scorer's Python. Neither was done: a stale ranking sends requests to a dead server.
+
+## What the four runs' logs showed
+
+| what `status` or the meter said | what the servers' logs say |
+| --- | --- |
+| The last run's replicas took 161 s. | The copies ended at 103 s. At 156 s a server that had never been away fell behind in four lanes, for one look. |
+| The storage servers had no leader for 6 s. | For 1.7 to 2 s, at the return, since their own group does not leap. No write needs that leader. A leap would only move its election into the cut, so we left it. |
+| Lanes had no leader at 71 and 111 s. | These were handovers, of about a second. At 63 s a slow donor was called quick, and at 66 slow again, and at 103 s the copies had ended and 33 leaders moved in 3 s. |
+| Leaders were still being placed at 206 s. | The slow donor was called quick again at 192 s, and took lanes back. |
+| Up to 13 ingest nodes had no write taken in time. | Six are the returned ones, in every run, until they have a connection. In the first run ten leaders were deposed, which is cured above. In the third, the other data centre's six all wrote through the one donor that led 46 copies, and there was no election. |
+| A returned server held 7 GiB. | While a lane is copied, the server keeps that lane's new Raft entries in memory, up to 256 MB each. It logged 128 to 227 MB for each of the busiest. All lanes share the window, so nearly all of them end late, and 100 s of live writes are 5 GB. |
+
+For the third run we infer the cause, and could not stage it. A server sends all its Raft messages through one queue, so live entries wait behind the first 2 MB for each lane and returned server.
+`benchmarks/repair.py` has that burst at its full size, and its commits took 0.24 s at the 99th percentile.
+
+## One lane for the cut, and the other for the repair
+
+With a bare majority, a writer used to change lanes every 8 s so that both could leap. So each lane had half of the cut to copy, and both were written to meanwhile.
+It now takes turns only for the first minute, and then keeps to its first lane. At the return it changes to the second, which has little to copy and is soon whole on all five servers.
+The long copy then has no live writes to hold in memory, and the second lane has little Raft log to send at once.
+
+This does not reach the third of the logs that keep four replicas in a cut, since their other lane's leader is far away. Nor does it help a second lane that has to wait for one of the receiver's 32 turns.
+
+## A wider window
+
+Where five replicas span data centres, the window is now 8 MiB and the server has four threads. Returned servers were already taking 1.7 to 2.3 cores on two.
+Smaller clusters keep 4 MiB, since there a copy shares its route with commits that a majority needs.
+
+MEASURED
+
+**What it costs.** The copy can now pass 3 Gbit/s on a link that allows it, by a sum up to 5 with two donors at 20 ms. On a link that does not, it takes its share, as the last rows show.
+
+| also weighed | why not |
+| --- | --- |
+| A window for each donor, by its shortest long round trip | The slowest donor of the last two runs was a lone one at 20 ms, which that would leave at 4 MiB. |
+| The keeper lends window by false acknowledgements, until the route has its rate | A loan cannot be taken back until that lane ends, so a link that narrows would stall every copy. |
+| Copy less | The shards' logs must keep an hour for streams that resume, and receptions and checkpoints are already trimmed to what the archive and the scorers need. |
