@@ -209,6 +209,7 @@ async def measure(servers, share, cut_s, size):
 def main(folder, share="0.33", cut_s="60", mbit_s="10000", size="1"):
     Path(folder).mkdir(parents=True)
     os.environ.setdefault("GOGC", "40")
+    os.environ.setdefault("GOMAXPROCS", "2")
     window = f"storage._COPY_WINDOW_BYTES = int(storage._COPY_WINDOW_BYTES * {size})"
     rig._SERVE = f"from skywatch.storage.log.server import storage\n{window}{rig._SERVE}"
     with ExitStack() as stack, Spread(Path(folder), stack, mbit_s) as servers:

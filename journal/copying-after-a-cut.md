@@ -141,17 +141,42 @@ The long copy then has no live writes to hold in memory, and the second lane has
 
 This does not reach the third of the logs that keep four replicas in a cut, since their other lane's leader is far away. Nor does it help a second lane that has to wait for one of the receiver's 32 turns.
 
-## A wider window
+`python -m benchmarks.repair FOLDER 1 90 10000 0.0625` has all the lanes, with a sixteenth of the bytes and of the window. The writers' turns were cut to 20 s, to suit its short cut.
+Each cell has three runs, in turn: the first on four cores, and the others on two, which the burst at the return overloads.
 
-Where five replicas span data centres, the window is now 8 MiB and the server has four threads. Returned servers were already taking 1.7 to 2.3 cores on two.
-Smaller clusters keep 4 MiB, since there a copy shares its route with commits that a majority needs.
+| | before | the lanes | the lanes, and twice the window |
+| --- | --- | --- | --- |
+| a reception log's commit in the first 10 s, p99, s | 0.24, 1.38, 2.23 | 0.23, 0.55, 0.95 | 0.18, 1.97, 1.29 |
+| healthy after, s, with 4 of making sure | 29, 34, 45 | 31, 34, 36 | 24, 25, 24 |
+| the most memory of any server, GiB | 1.06, 1.00, 0.95 | 0.94, 0.95, 0.95 | 1.02, 0.99, 0.98 |
 
-MEASURED
+So the lanes soften the burst, and copy no sooner. At this size, caches hide any gain in memory.
 
-**What it costs.** The copy can now pass 3 Gbit/s on a link that allows it, by a sum up to 5 with two donors at 20 ms. On a link that does not, it takes its share, as the last rows show.
+## A wider window, which we took out again
+
+Commit 9cad6b23 gave clusters with five replicas in several data centres 8 MiB, and four threads. It was quicker above. With the full window on links of 150 Mbit/s it took 44 s for 35, with 13 stalled copies for 9, in one run each.
+We took that for a small cost. **It was the edge of a collapse.**
+
+The whole then ran with links of 3 Gbit/s, shared equally among the busy machines. One donor at 20 ms was slow and had handed over its lanes, so the other led them all, on about 100 MB/s.
+
+| | the four earlier runs: 4 MiB, no cap | 8 MiB, capped |
+| --- | --- | --- |
+| copies that the returned servers found stalled | 6 to 46 | 2,145 |
+| replicas, s | 105 to 161 | 100 to 150 from the other data centre, and over 350 from that donor |
+| that donor's memory, GiB | 2.5 to 3.4 | 7.7 |
+| the most on a returned server, GiB | 8.1 in the fourth | 3.8 |
+
+**The window does not bound what is queued.** A copy that ends, or is asked for again, gives its part of the window back at once, though its bytes still wait on the route.
+Once that wait passes 5 s, every copy times out and is asked for again, and each request is answered with a fresh window that nobody reads. The donor logged copies as complete that both receivers logged as stalled.
+With 32 lanes on each of two servers, that offers up to 107 MB/s with 8 MiB, and 54 with 4, beside the live writes. So the queue stayed full, and lifting the cap did not drain it for another two minutes.
+
+That sum is our inference from the server's source and its logs. The run changed the cap and the window together, so **4 MiB may collapse too, on a narrower share.** The [refill on slow links](refilling-a-server.md) that never ended looks the same.
+The returned servers' memory halved, but they were also taking in less, so that proves nothing for the lanes.
 
 | also weighed | why not |
 | --- | --- |
-| A window for each donor, by its shortest long round trip | The slowest donor of the last two runs was a lone one at 20 ms, which that would leave at 4 MiB. |
-| The keeper lends window by false acknowledgements, until the route has its rate | A loan cannot be taken back until that lane ends, so a link that narrows would stall every copy. |
+| A window for each donor, by its shortest long round trip | The slowest donor of three runs was a lone one at 20 ms, which that would leave at 4 MiB. |
+| The keeper lends window by false acknowledgements, until the route has its rate | A loan cannot be taken back until that lane ends. |
 | Copy less | The shards' logs must keep an hour for streams that resume, and receptions and checkpoints are already trimmed to what the archive and the scorers need. |
+
+**What stands in the way** of 60 s is therefore not the window's size alone. The requests must be paced too: a receiver that asked a donor for only a few lanes at a time could use a wide window safely.

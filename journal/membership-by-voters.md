@@ -15,6 +15,7 @@ It runs the production rules, at about 60 runs a second on a core. Orderly stops
 | --- | --- | --- | --- | --- |
 | 24ade7bd's | 2,000 | 1 | 394 | 39 |
 | today's, on fresh seeds | 60,000 | 0 | 0 | 992 |
+| with that cured, and no exception for empty servers | 120,000 | 0 | 1, which is [a limit](bugs/interrupted-moves-lock-gate.md) | 0 |
 
 An earlier 30,000 had 4 waits. One was a fault of the new rules, since cured, and two came of the model's never finishing a move. The fourth was an old disk during a removal, with an addition pending, which can still happen.
 The last column is large because the model lingers in a state that lasts seconds.

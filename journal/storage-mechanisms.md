@@ -116,7 +116,7 @@ A crash can also part a store's description from its checksum, and the gate has 
 ## Copying replicas
 
 A server with an empty disk copies every lane from its leader, with at most 4 MiB in flight from
-each server, or 8 where five replicas span data centres. It is given no lane to lead until it has them all, and its machine's readers use the
+each server. It is given no lane to lead until it has them all, and its machine's readers use the
 other servers meanwhile. The copy has no limit on its rate: see [what it waits for](copying-after-a-cut.md),
 and [what it costs on a narrow link](bugs/refill-holds-verdicts.md).
 
@@ -150,7 +150,7 @@ four cores of the same machine.
 ## What rests on JetStream's internals
 
 The gate reads its files and writes one (`server/files.py`). A lane is withheld by its Raft subjects (`server/withholding.py`). The keeper hurries elections with a Raft message (`server/elections.py`).
-`skywatch use-nats` tries all three, but not the request that has [empty votes counted](bugs/removal-awaits-lost-disk.md). The server runs with `GOMAXPROCS=2`, or 4 where five replicas span data centres, and `GOGC=40`, unless the environment of `up` or `serve` sets them.
+`skywatch use-nats` tries all three, but not the request that has [empty votes counted](bugs/removal-awaits-lost-disk.md). The server runs with `GOMAXPROCS=2` and `GOGC=40`, unless the environment of `up` or `serve` sets them.
 
 ## Limits
 

@@ -10,3 +10,5 @@ Such a frame is still recorded while its aircraft gives no position, so it is ma
 **Cost.** A target state counts only once a node has heard that aircraft's status, which comes every 2.5 s.
 
 **Test.** `test_type_code_29_from_a_transponder_of_version_0_is_no_nacp` in tests/core/engine/test_degraded.py. The falls by target state there now begin with a status, as a real transponder's do.
+
+**Version 1's target state is not read,** so such an aircraft's fall waits for its next operational status, up to 2.5 s. Its subtype is one that a version 0 intent can also have, so reading it must wait for the same cure.

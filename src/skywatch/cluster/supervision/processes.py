@@ -39,6 +39,7 @@ _THRIFT: Final = {
     "MALLOC_TRIM_THRESHOLD_": str(1 << 30),
     "ARROW_DEFAULT_MEMORY_POOL": "system",  # the same heap, which a node trims
     "GOGC": "40",  # storage's heap is mostly bytes, which are cheap to collect
+    "GOMAXPROCS": "2",  # or each message wakes more threads than it needs; journal/idle-cost.md
 }
 _log = structlog.get_logger()
 

@@ -8,7 +8,7 @@ from typing import Any, Final, NoReturn
 import msgspec
 
 from skywatch.base.private import write_private
-from skywatch.storage.log.access import REPLICAS, SYSTEM, Access, address, machine_tag
+from skywatch.storage.log.access import SYSTEM, Access, address, machine_tag
 from skywatch.storage.log.bus import MESSAGE_BYTES
 from skywatch.storage.log.jetstream.system import BARRED, DAMAGED, RESCUE
 from skywatch.storage.log.server.admission import Report
@@ -20,9 +20,9 @@ from skywatch.storage.log.server.withholding import withhold
 from skywatch.storage.log.server.witness import PID_FILE, Witness
 
 # A copy shares its route with Raft. The default, 64 MiB, queues for seconds on a busy link, and
-# copies then time out and start again. With 1 MiB, they time out waiting for their turn.
+# copies then time out and start again. So did 8 MiB: see journal/copying-after-a-cut.md. With
+# 1 MiB, they time out waiting for their turn.
 _COPY_WINDOW_BYTES: Final = 4 << 20
-_THREADS: Final = 2  # or each message wakes more than it needs; journal/idle-cost.md
 _DIRECT_GETS: Final = "$JS.API.DIRECT.GET.>"
 
 
@@ -40,15 +40,7 @@ async def serve(access: Access, machine: str, data_dir: Path, program: str) -> N
         config.write(msgspec.json.encode(withhold(settings, withheld)))
         config.seek(0)
         os.set_inheritable(config.fileno(), True)
-        os.environ.setdefault("GOMAXPROCS", str(_scale(access) * _THREADS))
         os.execv(program, [program, "--config", f"/dev/fd/{config.fileno()}"])
-
-
-def _scale(access: Access) -> int:
-    """Of the window and the threads. Between data centres a round trip sets a copy's pace, and with
-    five replicas no majority needs the routes that it fills. See journal/copying-after-a-cut.md."""
-    places = {server.datacenter for server in access.servers}
-    return 2 if len(places) > 1 and access.replicas > REPLICAS else 1
 
 
 def configuration(access: Access, machine: str, disk: Disk, admitted: Report) -> dict[str, Any]:
@@ -85,7 +77,7 @@ def configuration(access: Access, machine: str, disk: Disk, admitted: Report) ->
             "store_dir": str(disk.folder),
             "sync_interval": "always",
             "max_file_store": 1 << 60,  # the default is fixed by the free space at start
-            "max_outstanding_catchup": _scale(access) * _COPY_WINDOW_BYTES,
+            "max_outstanding_catchup": _COPY_WINDOW_BYTES,
         },
         "cluster": cluster,
     }
