@@ -43,6 +43,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [starved-clock-understates](starved-clock-understates.md): Clocks that learn from few aircraft can be further apart than they state
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
 - [streams-never-catch-up](streams-never-catch-up.md): After a long cut, some streams never caught up
+- [thin-backlog-spells-differ](thin-backlog-spells-differ.md): A backlog loses or invents short spells of no fix, where each feed hears little
 - [thin-start-spoof-unalerted](thin-start-spoof-unalerted.md): Soon after a start in a very thin sky, an aircraft that enters far out is alerted late, or never
 - [thinned-clockless-feed](thinned-clockless-feed.md): A feed with no counter, on a line that is too narrow, is taken to be listening
 - [thinned-spell-told-twice](thinned-spell-told-twice.md): After a failover, late evidence of a middle spell makes a second one

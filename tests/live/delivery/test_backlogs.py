@@ -144,3 +144,11 @@ def test_a_backlog_gives_no_spell_to_an_operator_who_has_only_some_of_its_hearer
         outcome.belated["route_true_lon"][outcome.belated["site"] == 0] = EAST[1]
         desk.take(outcome)
     assert [each.operators for each in desk.spells] == [{"west"}]
+
+
+@pytest.mark.xfail(reason="thin-backlog-spells-differ", strict=True, raises=AssertionError)
+def test_a_short_loss_that_only_hints_show_is_a_spell_in_a_backlog_too():
+    frames = flight(VELOCITY, 25, 31, receivers=range(8))
+    if not spells(frames):
+        pytest.fail("it must be one when it is heard at once")
+    assert spells(stalled(frames, 20, 65, receivers=range(8)))
