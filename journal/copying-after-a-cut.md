@@ -162,7 +162,7 @@ The whole then ran with links of 3 Gbit/s, shared equally among the busy machine
 | | the four earlier runs: 4 MiB, no cap | 8 MiB, capped |
 | --- | --- | --- |
 | copies that the returned servers found stalled | 6 to 46 | 2,145 |
-| replicas, s | 105 to 161 | 100 to 150 from the other data centre, and over 350 from that donor |
+| replicas, s | 105 to 161 | 124 from the other data centre, and over 380 from that donor |
 | that donor's memory, GiB | 2.5 to 3.4 | 7.7 |
 | the most on a returned server, GiB | 8.1 in the fourth | 3.8 |
 
