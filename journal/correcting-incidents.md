@@ -14,7 +14,7 @@ Every aircraft that three counters heard throughout its spoofs must have the sam
 | `widened`, of any | Its spell widens, and the index moves the incident's start to that of its spell. |
 | `paused` | Spells part and end by the look's own clean verdicts. |
 
-While a look is owed for over 4 s at either end of a spoof, its incident waits up to 25 s longer to clear. A spoof that lasts as long as its look leaves its incident open for the next look.
+A spoof that lasts as long as its look leaves its incident open for the next look.
 
 This replaced the three tests by which a look decided what had been told. Every suspect of a look is now proved.
 
@@ -22,8 +22,7 @@ This replaced the three tests by which a look decided what had been told. Every 
 | --- | --- |
 | Repeat `closed` with wider times, for the dispatcher to drop. | Not built. An engine that takes over reads any closing as that of the aircraft's open incident. |
 | Let a look close an incident that live verdicts opened. | Built, and taken out. Operators would see it cleared with no clean verdict. The look now only notes its end, so that a later hidden spoof gets its own incident. |
-| Hold a closing while late copies are still gathering, too. | Built, and taken out. That needs no gap in the evidence, so it would have delayed most closings after a cut. |
-| Hold it for as long as the look is owed. | Not built. At full size that is minutes, in which a second spoof would join the first. |
+| Let an incident wait to clear while a look that could widen it is owed. | Built (5194e9d3), and taken out, since the interface promises 30 s. In a staged look that came 18 s after the clearing, the `closed` alert then had the true start, which is otherwise 30 s out. Spells and searches gained nothing. Each wait also let a second spoof join the first. |
 | Close a spoof that is cut by a look's end unless more is owed. | It failed a test at once. A span can be owed again for other hearers, and two finished spoofs then became one. The look now says whether it cut the spoof. |
 | Lengthen the look until the spoof ends. | Not built. Its case must fit in one message. |
 | Let any finding that meets an incident widen it. | With useless clocks, a look took the leap back for a new spoof, and up to 30 s of honest flight became part of the spell. A bare leap after a known spoof now widens nothing. |
@@ -38,6 +37,5 @@ With the first form of this, none of 811 well-heard aircraft differed in 52 skie
 
 - An incident that had closed keeps its alerts' times and offsets in `/v1/incidents`, though a search finds it by the whole.
 - A spell takes a correction only while the watcher remembers it, which is for 30 minutes.
-- A second spoof that begins during the 25 s of waiting renews the incident, and does not open another.
 - If live verdicts convict a later spoof before the look comes, with no 30 s of clean ones issued between, the two stay one incident.
 - The check has no failovers, and compares neither events nor endings.

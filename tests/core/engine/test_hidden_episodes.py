@@ -3,7 +3,6 @@
 SKYWATCH_SEEDS=1000:1300 runs other flights.
 """
 
-import asyncio
 import os
 from functools import partial, reduce
 from math import inf
@@ -24,7 +23,7 @@ from skywatch.core.second_look.case import Episode
 from skywatch.core.second_look.planning import Look
 from skywatch.core.second_look.telling import cause_of, finding
 from skywatch.offline.dispatching import Dispatching
-from skywatch.offline.looking_back import LookingBack, Reviewed
+from skywatch.offline.looking_back import LookingBack
 from tests.core.engine.stage import EVERYONE, HEAD, T0, Stage, cruise, passing_by
 from tests.core.engine.test_late import ASIDE, hold
 from tests.live.delivery.outcomes import WEST, change
@@ -127,20 +126,6 @@ def test_a_spoof_that_a_backlog_hid_in_part_has_its_whole_times(hidden):
     if hidden[-1] < 120:  # it was still open
         for alert in alerts[-2:]:
             assert np.subtract(span_of(alert), T0) == pytest.approx((40, 90), abs=5)
-
-
-@pytest.mark.parametrize(("looks_at", "closes_at"), [(140, 140), (inf, 147)])
-def test_an_incident_waits_a_while_for_a_look_that_could_widen_it(looks_at, closes_at):
-    stage, engine = flight([(40, 90, 150)], [(38, 70, 110)], 200), LookingBack()
-    for now, batch in stage.batches():
-        outcome, _ = Reviewed.tick(engine, batch, stage.model, now, now)
-        engine.looks.keep(now, batch, outcome)
-        if now >= T0 + looks_at and len(owed := engine.owed_looks()):
-            engine.review = Review(now, asyncio.run(engine.looks.take(owed, stage.model)))
-        if closed := [each for each in outcome.incidents if each.state == "closed"]:
-            break
-    assert closed[0].issued - T0 == pytest.approx(closes_at, abs=3)
-    assert closed[0].spoofed_from - T0 == pytest.approx(40 if looks_at < inf else 70, abs=2)
 
 
 @pytest.mark.parametrize("hidden_until", [260, 280], ids=["its start", "all of it"])

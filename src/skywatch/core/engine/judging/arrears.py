@@ -23,7 +23,6 @@ from skywatch.base.jit import Array, inner, kernel
 from skywatch.base.rows import Rows
 from skywatch.core.engine.copies import Copy
 from skywatch.core.engine.judging.context import Tick, Work
-from skywatch.core.engine.judging.incidents import HIDES_S
 from skywatch.core.engine.judging.jumps import GLITCH_S
 from skywatch.core.engine.judging.listening import Span
 from skywatch.core.engine.judging.records import Aircraft, Arrears, Sky
@@ -46,6 +45,7 @@ _AWAITS_OTHERS_S: Final = 10.0  # at most, so that one look serves all the aircr
 _UNDATED_AGE_S: Final = 120.0  # as far back as a copy that nothing dates is looked for
 _LEAP: Final = GLITCH_S, 2.0  # the seconds and kilometres that are worth a look after a doubt
 _DRAG: Final = 10.0, 4.0  # and with none
+_ADJOINING_S: Final = 4.0  # at either end of a convicted spoof
 _CROWD: Final = 12  # prompt witnesses with counters
 
 
@@ -185,7 +185,7 @@ def _owe_unchecked(sky: Sky, aircraft: Aircraft, now: float, work: Work) -> None
         if since < entry.time < until and (crowded or _is_fine(entry, fine_km)):
             # A few seconds at either end of a convicted spoof would change only its times.
             is_suspect = entry.decided and entry.standing == chains.SUSPECT
-            longest_s = max(least_s, HIDES_S * (is_suspect or was_suspect))
+            longest_s = max(least_s, _ADJOINING_S * (is_suspect or was_suspect))
             _owe(aircraft, since, entry.time, longest_s, now)
             since, was_suspect = entry.time, is_suspect
     _owe(aircraft, since, until, least_s, now)

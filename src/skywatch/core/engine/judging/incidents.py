@@ -11,7 +11,6 @@
 | open   | 30 minutes unheard                                      | closed  |
 
 A second look's finding that is known to be over opens and closes at once, whatever else is open.
-While a look is owed that could widen an incident, it clears up to 25 s later.
 While one is open, a verdict is clean only if it is fine enough: see `clearing`.
 """
 
@@ -24,7 +23,7 @@ from skywatch.base.jit import Record, inner, kernel
 from skywatch.core.engine.judging.context import Change, ChangeRow, Output
 from skywatch.core.engine.judging.distances import surface_m
 from skywatch.core.engine.judging.reasons import confirms
-from skywatch.core.engine.judging.records import Aircraft, Arrears, Incident
+from skywatch.core.engine.judging.records import Aircraft, Incident
 from skywatch.core.engine.judging.timing.honest import LEAST_ERROR_M
 from skywatch.core.engine.outcome import LONG_WAIT, Found, IncidentChange, Verdict, VerdictRow
 
@@ -32,11 +31,9 @@ UNHEARD_S = 1800.0
 LEAST_OFFSET_KM = 1e-3 * LEAST_ERROR_M
 CLEARING_S = 30.0
 UNSEEN_S = 60.0  # spoofing may have gone on for this long before its incident, if never clean
-HIDES_S = 4.0  # unchecked at either end of a spoof; less is not worth a second look
 LONGEST_STEP_S = 3.0  # a longer gap between clean verdicts counts as this
 
 _RETELL_S = 60.0
-_AWAITS_S = 25.0  # at most, for a look
 PAUSE_S = 10.0  # with a clean verdict and no suspect one, after which a spoof is a new one
 _GROWTH, _GROWN_KM = 3.0, 10.0  # the second, so that a drag-off is not renewed at every stage
 _LARGER, _LARGER_KM = 1.25, 1.0
@@ -65,23 +62,13 @@ def follow(
         incident.honest_until = verdict.time
     elif verdict.verdict == Verdict.CLEAN.value and current:
         _count_clean(incident, verdict.time)
-        if incident.clean_s >= CLEARING_S and not _may_widen(incident, aircraft.arrears):
+        if incident.clean_s >= CLEARING_S:
             change = Change.CLOSED.value
     verdict.incident, verdict.confirmed = incident.began, incident.confirmed
     if change != _NO_CHANGE:
         entry = _announce(incident, change, verdict.time, issued, out)
         entry.verdict, entry.reason = verdict, reason
         entry.verdict.callsign = verdict.callsign or aircraft.callsign  # a revision's is old
-
-
-@inner
-def _may_widen(incident: Incident, arrears: Arrears) -> bool:
-    """Whether a look is owed for the unchecked time before the spoof, or for that after it."""
-    since, until = arrears.owed_since, arrears.owed_until
-    before_s = min(until, incident.spoofed_from) - max(since, incident.honest_until)
-    after_s = min(until, incident.clean_from) - max(since, incident.spoofed_until)
-    is_owed = arrears.owed_at > 0 and max(before_s, after_s) > HIDES_S
-    return is_owed and incident.clean_s < CLEARING_S + _AWAITS_S
 
 
 @inner
