@@ -18,6 +18,7 @@ from skywatch.testbed.simulator.simulation import START
 from tests.core.engine.worlds import World
 
 SEEDS = range(*map(int, os.environ.get("SKYWATCH_SEEDS", "4:6").split(":")))
+ONCE_FAILED = [5104]
 SKY = replace(
     SCENARIOS["mixed"],
     **{"receivers": 30, "aircraft": 30, "copies": 12, "duration_s": 460, "quiet_s": 45},
@@ -101,7 +102,7 @@ def differences(world, calm, disturbed):
             yield name, is_well_heard(own), np.round(before).tolist(), np.round(after).tolist()
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", [*SEEDS, *ONCE_FAILED])
 def test_a_well_heard_aircraft_has_the_same_episodes_whatever_was_held_up(seed):
     world, calm, disturbed = pair(seed)
     assert len(calm) > 10

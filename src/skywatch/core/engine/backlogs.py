@@ -18,7 +18,7 @@ from skywatch.core.engine.outcome import Found, IncidentChange, incident_id
 from skywatch.core.engine.roster import Roster
 from skywatch.core.engine.sequencing.records import NONE
 
-_FIELDS: Final = {"since": "owed_since", "until": "owed_until", "at": "owed_came"}
+_FIELDS: Final = {"since": "owed_since", "until": "owed_until", "at": "owed_at"}
 _WHERE: Final = [("receiver", "i4"), ("lat", "f4"), ("lon", "f4")]
 OWED = np.dtype([*((name, "f8") for name in _FIELDS), ("aircraft", "u4"), *_WHERE], align=True)
 """A span of an aircraft's flight that wants a second look, and has since its copies came `at`.
@@ -90,6 +90,7 @@ class Backlogs:
         owed["aircraft"] = addresses[slots]
         for name in *_FIELDS, *dict(_WHERE):
             owed[name] = rows[_FIELDS.get(name, name)][slots]
+        owed["at"] = np.minimum(owed["at"], rows["grew"][slots])  # it may have waited for its turn
         return owed
 
 

@@ -15,8 +15,9 @@ LATEST_ALERT_S: Final = arrears.OLDEST_S
 """No finding is taken later than this after its message."""
 
 EPISODE = np.dtype(
-    [("since", "f8"), ("until", "f8"), ("covered", "f8"), ("aircraft", "u4"), ("began", "u4")]
+    [("since", "f8"), ("until", "f8"), ("end", "f8"), ("aircraft", "u4"), ("began", "u4")]
 )
+"""`until` is that of its spoof, and `end` that of the time which it covers."""
 
 
 def covered_until(began: int, spoofed_until: float, closed: float) -> float:
@@ -37,7 +38,7 @@ class Episodes:
     def note(self, changes: Iterable[IncidentChange]) -> None:
         """One that is widened gets a further row."""
         if closed := [each for each in changes if each.state == "closed" or each.ending]:
-            kept = self.rows["covered"] > closed[-1].issued - LATEST_ALERT_S
+            kept = self.rows["end"] > closed[-1].issued - LATEST_ALERT_S
             self.rows = join([self.rows.compress(kept), np.array([*map(_row, closed)], EPISODE)])
 
     def meeting(
@@ -46,7 +47,7 @@ class Episodes:
         """The name and times of the incident with this name, or else of the first in this time."""
         rows = self.rows.compress(self.rows["aircraft"] == aircraft)
         names = [incident_id(aircraft, began) for began in rows["began"].tolist()]
-        met = np.flatnonzero((rows["since"] <= until) & (rows["covered"] >= since))
+        met = np.flatnonzero((rows["since"] <= until) & (rows["end"] >= since))
         if not name and len(met):
             name = names[met[rows["since"][met].argmin()]]
         own = rows.compress([each == name for each in names])

@@ -89,6 +89,10 @@ def _fits_later(stretch: list[_Claim], path: list[_Claim], most_s: float) -> boo
         return False
     times = np.array([each.time for each in others])
     steps = np.subtract(first.place, [each.place for each in others])
+    apart_s = first.time - times
+    missed_m = np.linalg.norm(steps - np.outer(apart_s, velocity), axis=1)
+    if np.any((abs(apart_s) < LIVE_S) & (missed_m < _SLIP_M)):
+        return False  # it follows on from one at its own time
     latest = np.minimum(np.append(times[1:], np.inf), first.time + most_s)
     starts = np.minimum(times + np.maximum(steps @ velocity, 0.0) / speed**2, latest)
     unheard_s = starts - times

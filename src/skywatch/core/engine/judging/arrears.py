@@ -69,8 +69,8 @@ def note(
                 if until < span.through:
                     continue
                 since = max(since, span.through)
-        if is_dated:
-            arrears.dated_from = min(arrears.dated_from or math.inf, since)
+        if is_dated and arrears.doubted:  # it may be of a message that was judged with no date
+            arrears.earliest = min(arrears.earliest, since)
         # Undated ones count only if they come together, as they do after a common fault.
         left, returned = _note_ends(arrears, copy.receiver, since, until)
         if left - GLITCH_S < until < returned + GLITCH_S:
@@ -118,8 +118,7 @@ def note_numbered(aircraft: Aircraft, message: Message, now: float) -> None:
 
 @inner
 def doubt(arrears: Arrears, message: Message, now: float) -> None:
-    sent = message.claim.time - _UNDATED_AGE_S * (message.spread_s >= UNKNOWN_AGE_S)
-    arrears.doubted, arrears.earliest = now, min(arrears.earliest, sent)
+    arrears.doubted, arrears.earliest = now, min(arrears.earliest, message.claim.time)
 
 
 @inner
@@ -176,8 +175,7 @@ def _owe_unchecked(sky: Sky, aircraft: Aircraft, now: float, work: Work) -> None
     arrears, until = aircraft.arrears, aircraft.arrears.until
     entries = work.entries[chains.read_numbered(sky.pages, aircraft, arrears.since, until, work) :]
     # Whatever its date, a copy is of a judged message. And a look can use only dated messages.
-    first = max(arrears.earliest, arrears.dated_from or math.inf)
-    since = max(arrears.since, min(first, entries[0].time if len(entries) else 0.0))
+    since = max(arrears.since, min(arrears.earliest, entries[0].time if len(entries) else 0.0))
     least_s, fine_km = _LEAP if arrears.doubted > since - _DRAG[0] else _DRAG
     was_suspect = False
     for entry in entries:
@@ -198,7 +196,6 @@ def _owe(aircraft: Aircraft, since: float, until: float, least_s: float, now: fl
     if until - since > least_s:
         arrears.owed_since = arrears.owed_since if arrears.owed_at else since
         arrears.owed_until, arrears.owed_at = until, now
-        arrears.owed_came = min(arrears.grew + _QUIET_S, now)
         flown_s = max(aircraft.last_time, until) - min(clean_at, arrears.owed_since)
         is_near = flown_s * FASTEST_M_S < 1e3 * NEAR_KM and not aircraft.incident.began
         arrears.lat, arrears.lon = aircraft.route.lat, aircraft.route.lon

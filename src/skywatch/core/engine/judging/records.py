@@ -144,12 +144,10 @@ class Arrears(Row):
     owed_at: Float64  # the engine's time when a span became owed; 0 if none is
     owed_since: Float64
     owed_until: Float64
-    owed_came: Float64  # the engine's time by which its copies had come
     lat: Float32  # where the aircraft then was; NaN unless that is sure to `arrears.NEAR_KM`
     lon: Float32
     doubted: Float64  # the engine's time when a claim last did not follow on from the others
-    dated_from: Float64  # when the oldest late copy that has a date was sent; 0 if none has
-    earliest: Float64  # when its first message may have been sent; 0 if that is unknown
+    earliest: Float64  # when its first dated message was sent; 0 if that is unknown
     crowded_since: Float64  # its latest run of messages that a crowd heard
     crowded_until: Float64
     late_clock: Int32  # the first late hearer that had a usable clock, plus one
