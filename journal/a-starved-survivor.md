@@ -45,6 +45,19 @@ Seeds 1000 to 1059, the worst of each. The lag is beyond the way to the shard, a
 
 No one of them does much alone, since a late shard gives the least pace, and a backlog makes a shard late.
 
+Seeds 5000 to 5199 then all passed the test.
+
+**On real processes no gain is shown.** `python -m benchmarks.failover cut-beside-starved --machines 3 --aircraft 5000` stops a survivor's ingest node for 3.6 s in every 4, and pauses another data centre's scorers for 3 s.
+These are the 30 s from that pause, in four runs of each, on five cores of a busy host.
+
+| | before | after |
+| --- | --- | --- |
+| the longest wait, s | 23, 28, 9, 22 | 17, 29, 17, 13 |
+| numbered verdicts over 5 s, % | 0.3, 0.6, 0.1, 0.6 | 1.1, 0.6, 1.0, 0.1 |
+
+Runs of one version differ more than the versions do. In the one that we opened of those over 0.5%, most late verdicts came just after the pause. A stopped process is not a slow one, and each shard gets less from that log than in `world`.
+Only a run of the whole with a starved host can show the cure.
+
 A gateway on a slow machine now ends its streams only if its own newest tick is old.
 
 ## Not built
@@ -59,5 +72,6 @@ A gateway on a slow machine now ends its streams only if its own newest tick is 
 ## What is left
 
 - A node that reads late is late. What only it and the lost data centre heard still waits as long as the node does, up to 17 s above, and operators are rightly `delayed` meanwhile.
+- The check leaves out sifting, for which an old parcel waits three of its node's ticks or more.
 - One log's slices that queue on a narrow link no longer slow the backlogs, unless its commits are slow too.
 - [Streams on a returned gateway](bugs/streams-never-catch-up.md) catch up no faster.
