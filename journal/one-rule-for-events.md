@@ -18,8 +18,8 @@ So mergers fed on themselves, an aircraft's own fault renamed or prolonged an ev
 
 | question | answer |
 | --- | --- |
-| Does this spell join? | If the source's rate of striking there and then, with that effect, is above the rate of aircraft's own faults. The rate includes the chance that the source is still on. |
-| Is this crowd a known source's? Are two events one? Is one event two? | One function: the odds of one transmitter against two. A crowd joins above even odds, events merge above e², and one parts below e⁻³. |
+| Does this spell join? | If the source's rate of striking there and then, with that effect, is above the rate of aircraft's own faults. The rate includes the chance that the source is still on, which only unharmed aircraft in its reach can lower. |
+| Is this crowd a known source's? Are two events one? Is one event two? | One function: the odds of one transmitter against two. A crowd joins above 1/e, events merge above e², and one parts below e⁻⁷. |
 | Is this crowd chance? | The old test, but its spells must hold at one moment, silent aircraft count as spared, and a circle's own past raises its chance. |
 
 The evidence of a stop is still [the running sum](spells-and-events.md#the-design). We took out its rules for neighbours and hot spots, and five staged skies failed, so they stay.
@@ -45,3 +45,30 @@ These are `inland` seeds 0 to 59, with 100 sources, which were used for tuning. 
 - **An effect is as likely as its share of the members.** A source that was already on has no degraded members, since a fall must be seen. All its later ones were refused.
 - **Only an event that seems on need be reviewed.** The clean traffic that parts two sources also reads as a stop.
 - **Brief spells can be discounted everywhere.** That delayed 3 of the 100 sources. They now count less only within 80 km of one another.
+- **A source that is on is seldom turned up.** At odds of 1 in 20, a spoofer that began to jam further out got a second event in one of six worlds. Place alone now decides.
+- **Victims that recover together show a stop.** Over a jammer of 15 km they only fly out together. Its event ended and refused all 16 later victims, as an independent test found.
+- **Odds of 20 to 1 are enough to part an event.** The same test had one antenna with two lobes, which was parted. It now takes 1,100 to 1.
+
+## The result
+
+The `inland` seeds are 1000 to 1074, and the `troubled` ones 1000 to 1025, or to 1011 before. None was used for tuning. These runs left out the source's fit and two thirds of the track points, to save time.
+
+| | before | now | wanted |
+| --- | --- | --- | --- |
+| exactly one event, within 10 s | 113 of 122 | **113 of 122** | 95% |
+| an event within 10 s; at all | 119; 121 | 116; 118 | |
+| pairs kept apart | 29 of 29 | 28 of 29 | all |
+| an event's spells that no source caused | 9.3% | 5.6% | |
+| well-heard victims that are in their event | 98.8% | 96.7% | |
+| false events in `troubled` worlds | 4 in 865 flight-hours | **1 in 1,872** | none in 5,000 |
+| false events beside sources | 0 in 5,396 | 1 in 5,396 | |
+| ended, three minutes after the source stopped | 24 of 25 | 23 of 23 | |
+| processor time of the dispatcher, in one run each | 376 s | 515 s | |
+
+The random skies had no false event in 75 seeds with no source, which is about 5,000 flight-hours, and broke no promise in 60 more seeds with up to two sources. With 49 jammers at once, a look took 0.24 s and at most 0.55 s, against 0.14 and 0.26 s.
+
+**Neither aim is met.** Of the nine misses, six had an event late or never, and three had their victims in two events. Four of the six were jammers with a reach of 110 km or less, which got their fifth victim long after they came on or were first heard.
+Such sources are [at the floor of the noise](bugs/small-source-under-way.md), and the false event in the `troubled` worlds shows it: five aircraft near one another, each with a lasting fault of its own. A looser test finds more of both.
+The false event beside sources was a true small one, in which nine aircraft that had switched ADS-B off outnumbered the victims.
+
+**To try next.** Test a crowd against chance again after one source has been fitted to it, since that left three of those five. Let two neighbours trade spells. Give `Reach` profiles with beams.

@@ -16,4 +16,6 @@ In the first case the event, the report and the NOTAM now end 1.4 s after the ja
 **Limit.** The notice still comes 290 s after it, where 88 s do if all recover. Until the rest have left, a jammer that has only weakened gives the same receptions, and staying open is safe in both.
 `test_a_jammer_that_frees_half_at_once_may_have_stopped_or_only_weakened` stages the two.
 
-**Tests.** `test_aircraft_that_never_get_their_fix_back_do_not_carry_an_event_away` and the next, in tests/live/delivery/test_jamming.py.
+**It came back,** at 470 s, once events were built on spells: a victim counted until it was 100 km outside a circle of 70 km. It now counts for half a radius at most, and the notice comes after 201 s.
+
+**Tests.** `test_victims_that_fly_on_without_a_fix_do_not_hold_a_small_event_open` in tests/live/delivery/test_one_source.py, and `test_aircraft_that_never_get_their_fix_back_do_not_carry_an_event_away` and the next, in tests/live/delivery/test_jamming.py.

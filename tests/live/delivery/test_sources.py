@@ -226,17 +226,19 @@ def test_two_sources_with_nothing_heard_between_may_be_one():
 
 
 @pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize("radius_km", [160, 90])
-def test_of_two_sources_that_come_on_together_each_has_an_event_until_it_stops(seed, radius_km):
+@pytest.mark.parametrize(("radius_km", "told"), [(160, 2), (90, 1)])
+def test_of_two_sources_that_come_on_together_each_has_an_event_until_it_stops(
+    seed, radius_km, told
+):
     """Whether or not they can be told apart."""
     sky = Airspace(400, 800, seed)
     sky.immune[200:] = True
     sky.discs += Disc(-100, 230), Disc(130 + radius_km, radius_km)
     sky.run(60)
-    told = len(sky.described())
+    assert len(sky.described()) == told
     del sky.discs[0]
     sky.run(240)
-    assert len(sky.going_on()) == 1 and len(sky.described()) == told <= 2
+    assert len(sky.going_on()) == 1 and len(sky.described()) == told
     sky.discs.clear()
     sky.run(120)
     assert not sky.going_on()
