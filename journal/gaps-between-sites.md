@@ -33,6 +33,7 @@ These are the coasts among `cold-drags` seeds 930000 to 930299, which nothing wa
 | now | 139 | 0 of 9,185 | 0 | 1 in 1,628 hours | 7.4; 36.0% | 44.3% | 1.32 |
 
 No error reached 0.9 of its resolution. In the one false incident, two of three hearers' clocks stepped within 2 s of each other.
+The 161 inland worlds of those seeds had one such aircraft in 23,114, in seed 930215, at 1.1 times its resolution. We did not trace it.
 
 Most of that cost is the first cures'. By itself, on 49 coasts with a regional drag from seed 900000, the gap took the resolution from 1.30 to 1.31 km and the clean share from 43.0 to 42.3%, and lost no alerts. On nine inland worlds it took the resolution from 0.62 to 0.64 km.
 The window is 56 bytes larger. The engine's time for 28 s of 1,200 aircraft was 0.51 s at best, both before and after, on a busy machine.

@@ -1,6 +1,6 @@
 # In a regional drag at a cold start, some aircraft are `clean` beyond their resolution
 
-**Open** only for clocks that are staged to follow a drag across two gaps, or across one of just under 150 km. In 300 fresh cold drags, none of the coasts' 9,185 spoofed aircraft showed it. Found by `python -m benchmarks.unkind cold-drags --seed 190000`, at 2c769b21. In seeds 190016 and 190130, 13 of 136 spoofed aircraft were `clean` beyond their resolution, where d751e578 had none. At most 1 in 20 is promised.
+**Open** for clocks that are staged to follow a drag across two gaps, or across one of just under 150 km. In 300 fresh cold drags, none of the coasts' 9,185 spoofed aircraft showed it, and one of 23,114 did inland. Found by `python -m benchmarks.unkind cold-drags --seed 190000`, at 2c769b21. In seeds 190016 and 190130, 13 of 136 spoofed aircraft were `clean` beyond their resolution, where d751e578 had none. At most 1 in 20 is promised.
 Fresh coasts showed worse at 24ade7bd: 29 of 133 aircraft in seed 720237, by up to 1.7 times their resolution.
 
 **Causes.**

@@ -15,6 +15,7 @@ The root is that each clock's filter grows surer from agreeing with its own grou
 ## Two figures that looked like regressions
 
 **Pairs that were vouched for over 40 s ago.** On `thin-coasts` seeds 885000 to 885031, 1.25% were beyond three sigmas, and 0.50% at 24ade7bd. Our rerun had 6 such pairs of 520, from two receivers. The engine allows every such clock 6 km besides, which the benchmark leaves out, and the worst was 8.3 km out.
+On 68 fresh seeds from 932000 there were 17 of 1,169, again from two receivers. Both were listed over 100 km out, which no sigma covers and [a rule of its own](far-site-convicts.md) does. 24ade7bd had no such pair in the one of those worlds that it ran, and we did not trace why.
 The benchmark now prints its counts.
 
 **Receivers that are back 60 s after a step of gain.** On `everyday` seeds 884000 to 884003, that fell from 100 to 96%, which is 3 of 73. None had been out for long. Each step had gone unnoticed, and the receiver was set aside for 5 s some minutes later, which the benchmark credits to the step.
