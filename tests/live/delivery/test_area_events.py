@@ -125,13 +125,19 @@ def test_an_aircraft_that_is_struck_twice_is_counted_once():
     assert (event.aircraft_count, event.incident_count) == (5, 6)
 
 
-def two_that_meet(run, closed=()):
+def two_that_meet(run, closed=(), sent=None):
     """They begin together 640 km apart, and then the sky between them is struck too."""
-    run.at(0, *ring(5, "opened", (50, 1), at=any_way), *ring(3, "opened", (50, 10), 10))
+    run.at(0, *ring(5, "opened", (50, 1), at=sent or any_way), *ring(3, "opened", (50, 10), 10))
     run.at(6)
     run.at(20, *closed)
     run.at(30, *(change(20 + n, "opened", (50, 3 + n / 3), at=AIRPORT) for n in range(9)))
     run.at(31)
+
+
+def test_two_events_that_meet_stay_two_if_they_send_their_victims_to_different_places():
+    two_that_meet(run := Run(), sent=lambda _: (56.0, 3.0))
+    told = [(e.state, e.aircraft_count, e.sent_to_lat) for e in run.described()]
+    assert told == [("opened", 5, 56.0), ("opened", 12, AIRPORT[0])]
 
 
 def test_of_two_announced_events_that_meet_the_younger_merges_and_its_heir_gains_its_counts():
