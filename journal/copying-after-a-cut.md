@@ -171,7 +171,9 @@ Once that wait passes 5 s, every copy times out and is asked for again, and each
 With 32 lanes on each of two servers, that offers up to 107 MB/s with 8 MiB, and 54 with 4, beside the live writes. So the queue stayed full, and lifting the cap did not drain it for another two minutes.
 
 That sum is our inference from the server's source and its logs. The run changed the cap and the window together, so **4 MiB may collapse too, on a narrower share.** The [refill on slow links](refilling-a-server.md) that never ended looks the same.
-The returned servers' memory halved, but they were also taking in less, so that proves nothing for the lanes.
+With no cap, the wide window gave the quickest repair of any run. So it is a real gain where the links have room, and we gave it up because nothing narrows it where they have none.
+[The fifth table](where-the-time-goes.md) has the figures of that run, and of one with 4 MiB under the cap.
+In the capped run above, the returned servers' memory halved, but they were also taking in less, so that proves nothing for the lanes.
 
 | also weighed | why not |
 | --- | --- |

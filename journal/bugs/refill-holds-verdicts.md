@@ -58,4 +58,4 @@ The cure that is left is a window that the keeper can narrow, as [after a cut](.
 **With five replicas** the routes that a copy fills are ones that no majority needs. In `benchmarks/repair.py`, a tick's commit took 0.34 s at most while a data centre copied.
 In the whole `world` the copy took 1.0 to 1.8 Gbit/s of each link, for 130 s, and verdicts fell further behind meanwhile. [Several causes](../small-repairs.md) other than the copy were found there.
 
-**A wider window made it far worse.** With 8 MiB and links of 3 Gbit/s, one donor's copies in the whole `world` timed out and were sent again for five minutes, and verdicts were up to 52 s late. [It is back at 4 MiB](../copying-after-a-cut.md#a-wider-window-which-we-took-out-again), which has not been run on such links.
+**A wider window made it far worse.** With 8 MiB and links of 3 Gbit/s, one donor's copies in the whole `world` timed out and were sent again for five minutes, and verdicts were up to 52 s late. [It is back at 4 MiB](../copying-after-a-cut.md#a-wider-window-which-we-took-out-again).
