@@ -31,7 +31,17 @@ This replaced the three tests by which a look decided what had been told. Every 
 
 ## Measured
 
-With the first form of this, none of 811 well-heard aircraft differed in 52 skies.
+| code | fresh skies | well-heard aircraft; those that differ | the others; those that differ |
+| --- | --- | --- | --- |
+| the first form | 52 | 811; 0 | 159; 12 |
+| bf0b13ad | 123 | 1,894; 2 | 365; 35 |
+| b6ba6b52, which [cures those two](bugs/slow-backlog-called-misdated.md) | 24 | 374; 0 | 72; 5 |
+
+A pair takes about 15 s, and we stopped short of the 300 that we had planned. A look needs three hearers, so the thinly heard still differ, both ways. We traced only one of those.
+With useless clocks many differ, since the live engine then convicts only a jump's first messages.
+
+On seed 930000 of `benchmarks/second_look.py`, with `receivers=100 aircraft=400`, 188 of 191 spoofs were alerted under stalls, for 189 in 0.6. With useless clocks it was 120 of 192, for 125, and no row had a false incident.
+Just before these changes the same spoofs were alerted as at bf0b13ad, so that loss is older. Processor time was 19 s for 23, and 42 for 44, in one run each.
 
 ## What is left
 
