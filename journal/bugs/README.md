@@ -40,7 +40,6 @@ One file for each: how it showed, its cause, and what was tried.
 - [sick-clock-misplaces-tracks](sick-clock-misplaces-tracks.md): One clock that slipped put track points outside their radius
 - [slow-export-of-one](slow-export-of-one.md): One aircraft's verdicts, and a worldwide month's totals, were slow
 - [spoofs-missed](spoofs-missed.md): Some well-heard spoofs are alerted late, or never
-- [starved-clock-understates](starved-clock-understates.md): Clocks that learn from few aircraft can be further apart than they state
 - [stepped-counters-hide-spoofs](stepped-counters-hide-spoofs.md): After every counter steps back 4 s, some gross spoofs get no alert
 - [streams-never-catch-up](streams-never-catch-up.md): After a long cut, some streams never caught up
 - [thin-backlog-spells-differ](thin-backlog-spells-differ.md): A backlog loses or invents short spells of no fix, where each feed hears little
@@ -631,6 +630,7 @@ For each, a test stages two worlds that give the same bytes.
 - [six-tabs-starve-console](six-tabs-starve-console.md): Six tabs of the console show no new incident once the other gateway dies
 - [skipped-shards-claim-old-engine](skipped-shards-claim-old-engine.md): After two quick reshards, `replay --sample` spoke of a release that never ran
 - [slack-added-in-event-is-silent](slack-added-in-event-is-silent.md): An address that was added during an event was never paged
+- [slow-backlog-called-misdated](slow-backlog-called-misdated.md): A look left out the true backlog of a spoof that one prompt receiver had heard in part
 - [slow-clock-sets-time](slow-clock-sets-time.md): One slow clock became cluster time, if the third machine started later
 - [slow-dns-strands-streams](slow-dns-strands-streams.md): While the first name server was dead, the client's streams reached no gateway
 - [slow-drag-bends-clocks](slow-drag-bends-clocks.md): Clocks followed a slow drag-off of a holding stack, which stayed clean 6 km out
@@ -676,6 +676,7 @@ For each, a test stages two worlds that give the same bytes.
 - [stall-hides-area-event](stall-hides-area-event.md): An attack inside a stall was never posted as an area event
 - [stalled-copy-is-behind-for-ever](stalled-copy-is-behind-for-ever.md): A replica that had everything was called behind for ever
 - [stalled-laps-unjudged](stalled-laps-unjudged.md): Laps of a looping claim get no verdict, if they wait at a paused ingest node
+- [starved-clock-understates](starved-clock-understates.md): Clocks that learn from few aircraft can be further apart than they state
 - [starved-feeders-misdate](starved-feeders-misdate.md): When every feeder falls far behind, messages and alerts are dated late
 - [starved-survivor](starved-survivor.md): Beside a lost data centre, one starved ingest node made everybody `delayed`
 - [status-passes-mid-removal](status-passes-mid-removal.md): `status` passed halfway through an interrupted `machines remove`
