@@ -9,7 +9,7 @@ Figures here are as measured at the time. Current ones are in [docs](../README.m
 | the starting point | [the baseline](baseline.md), and [its cluster](baseline-cluster.md) |
 | receiving | [reading 4,000 sockets](socket-reads.md), [taking batching out of arrival times](feed-lag.md), [an ingest node that nobody waits for](live-first.md), [two connections](two-connections.md), [guarding feeds](guarding-feeds.md), [bytes in an entry](reception-entries.md), [stamps](stream-stamps.md), [lining up streams](lining-up-streams.md), [after a flood](flood-aftermath.md), [second copies](second-copies.md) and [spares](spares.md), [ingest's cost](ingest-cost.md), [where the intake gives something up](giving-up-in-the-intake.md), [an ingest node's pure steps](ingest-stance.md) and [its rules](ingest-rules.md), [importing captures](importing-captures.md), [getting rid of a cut's backlog](asking-for-receipts.md) |
 | judging | [correcting incidents](correcting-incidents.md), [when to judge](early-verdicts.md), [ordering a backlog](ordering-backlogs.md), [arrival times](timing-evidence.md), [the fingerprint](fingerprint-statistic.md) and [its bars](fingerprint-thresholds.md), [wrong answers after an outage](evidence-after-outages.md), [shared addresses](shared-addresses.md), [speed](engine-speed.md), [a verdict for every message](late-verdicts.md), [counting repeats](counting-repeats.md), [outvoting feeders](outvoting.md), [second witnesses](second-witnesses.md), [the engine's parts](engine-parts.md), [confidence](confidence.md), [sooner alerts](sooner-alerts.md), [drag-offs](drag-offs.md), [a second look](second-look.md), [counterless repeats](counterless-repeats.md), [the fingerprint to 50 km](fingerprint-to-50-km.md), [mirror images](mirror-image-at-its-distance.md), [bad fixes among neighbours](bad-fix-among-neighbours.md), [a scorer's cost](scorer-cost.md), [first sendings](first-sendings.md), [dating slow feeds](dating-slow-feeds.md), [one owner of dates](one-owner-of-dates.md), [steps and proofs of order](order-by-proof.md), [uneven hearers](uneven-hearers.md), [misses on real timing](real-misses.md), [detection against its aims](detection-against-its-aims.md), [counting and proof](counting-and-proof.md), [echoes](echoes.md) and [their cost in alerts](fewer-false-incidents-cost.md), [invariants](engine-invariants.md), [voting on steps](voting-on-steps.md), [what each estimator earns](what-each-estimator-earns.md), [proofs that a wrong zero cannot fake](one-sided-proofs.md), [when a time is `sent`](two-signs.md), [held logs](held-logs.md), [remembering through a cut](remembering-through-a-cut.md), [remembering hearers](remembering-hearers.md), [odds against echoes](odds-against-echoes.md), [known echoes](known-echoes.md), [the bounds of detection](bounds-of-detection.md), [the rules of timing](detection-rules.md) and [of the fingerprint](fingerprint-rules.md), [doubt and silence](doubt-and-silence.md), [the work on one address](bounding-one-address.md), [hidden episodes](hidden-episodes.md), [looks that end](cheaper-looks.md), [rescoring](rescoring.md) |
-| learning | [solving for clocks](clock-solver.md), [poisoning](clock-poisoning.md), [cells and radios](fingerprint-learning.md), [sieges](sieges.md), [shared offsets](shared-offsets.md), [its cost](learning-cost.md), [surveying sites](site-survey.md), [few teachers](few-teachers.md), [tied clocks](tied-clocks.md), [probation](probation.md), [honest doubts](honest-doubts.md), [by place](learning-by-place.md), [unproven clocks and sites](unproven-clocks-and-sites.md) |
+| learning | [gaps between sites](gaps-between-sites.md), [solving for clocks](clock-solver.md), [poisoning](clock-poisoning.md), [cells and radios](fingerprint-learning.md), [sieges](sieges.md), [shared offsets](shared-offsets.md), [its cost](learning-cost.md), [surveying sites](site-survey.md), [few teachers](few-teachers.md), [tied clocks](tied-clocks.md), [probation](probation.md), [honest doubts](honest-doubts.md), [by place](learning-by-place.md), [unproven clocks and sites](unproven-clocks-and-sites.md) |
 | jamming | [one rule for events](one-rule-for-events.md), [frames with no fix](no-fix-frames.md), [jamming events](jamming-events.md), [tracks](tracks-filter.md) and [their ASTERIX](asterix-tracks.md), [coverage](coverage.md), [locating sources](locating-sources.md), [degraded fixes](degraded-fixes.md), [spells and events](spells-and-events.md), [who is next](warnings.md), [the rules of tracks](tracks-rules.md), [one rule for spells](one-rule-for-spells.md) |
 | shards | [a starved survivor](a-starved-survivor.md), [by aircraft or by region](sharding-by-aircraft.md), [pacing ticks](pacing-ticks.md), [a stalled ingest node](stalled-ingest.md), [standbys and resharding](standbys-and-resharding.md), [lateness and traffic](lateness-and-traffic.md), [slow machines](slow-machines.md), [cheap lateness](cheap-lateness.md), [scorers in a cluster](scorers-in-a-cluster.md), [the cost of messaging](messaging-cost.md), [what a scorer waits for](scorer-waits.md), [its cache misses](fetching-in-step.md), [how a shard runs](how-a-shard-runs.md), [takeovers that progress](takeovers-that-progress.md) |
 | delivery | [alerts once each](alerts-exactly-once.md), [the verdict stream](verdict-stream.md), [gateways after a fault](gateways-after-faults.md), [each reader's own rows](excerpts.md), [a stream's status](stream-status.md), [wide regions](wide-regions.md), [area events](area-events.md), [finding past incidents](incident-index.md), [the console](console-redrawing.md), [encoding verdicts](encoding-verdicts.md), [worldwide streams](worldwide-streams.md), [what a gateway costs](gateway-cost.md), [gateways under strain](gateways-under-strain.md), [searching by overlap](searching-by-overlap.md), [users' jobs](jobs-of-users.md), [the status by place](status-by-place.md), [the watcher](the-watcher.md), [paging](paging.md), [alerts through a cut](alerts-through-a-cut.md), [streams that are behind](streams-behind.md), [the poster](the-poster.md), [whom a row is for](whom-a-row-is-for.md), [what was not heard](unheard-in-the-past.md) |

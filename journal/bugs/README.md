@@ -12,6 +12,7 @@ One file for each: how it showed, its cause, and what was tried.
 - [early-spoof-unseats-sites](early-spoof-unseats-sites.md): A spoof that is under way at the start gets sound sites set aside
 - [error-under-680-m](error-under-680-m.md): An error of 650 m opened an incident, if the claim was ahead of the aircraft
 - [event-reads-every-spell](event-reads-every-spell.md): An event's details and report read every spell that it has had
+- [events-miss-their-targets](events-miss-their-targets.md): One source in thirteen does not get exactly one event in 10 s, and a false event is not ruled out
 - [far-image-is-clean](far-image-is-clean.md): A mirror image 200 km out was clean
 - [far-link-stalls](far-link-stalls.md): Between distant data centres, `delayed` still shows for a few seconds now and then
 - [faults-not-in-ci](faults-not-in-ci.md): CI passed while `make faults` failed
