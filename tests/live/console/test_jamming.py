@@ -122,9 +122,10 @@ async def test_an_aircraft_that_is_sent_away_from_its_events_place_alarms_by_its
 
 async def test_a_spoof_off_an_acknowledged_drags_bearing_alarms_by_itself(opened):
     def dragged(changes):
-        return [replace(each, true_radius_km=0.3) for each in changes]
+        """All were struck at once, however long the page takes to load."""
+        return [replace(each, true_radius_km=0.3, spoofed_from=began) for each in changes]
 
-    rig, page = opened
+    (rig, page), began = opened, time.time()
     await say(rig, *dragged(ring(12, "opened", at=lambda at: (at[0] + 0.02, at[1]))))
     await page.goto("/#token=west")
     await page.get_by_role("button", name="Acknowledge").click()

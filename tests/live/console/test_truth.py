@@ -142,6 +142,8 @@ async def test_an_aircraft_that_is_jammed_twice_is_counted_once_in_any_window(op
 async def test_an_event_whose_aircraft_went_unheard_is_not_called_over(opened):
     rig, page = opened
     await say(rig, *ring(3, "opened"))
+    known = rig.gateways[0].app[GATEWAY].alerts.state.open  # a closed one would join no event
+    await until(lambda: sum(bool(each.latest.area_event) for each in known.values()) == 3)
     cleared, *unheard = ring(3, "opened")
     await say(rig, closed(cleared), *(closed(each, ending="unheard") for each in unheard))
     await page.goto("/#token=west")
