@@ -70,3 +70,20 @@ What does show is that the learner no longer takes a needless look after the sta
 | receivers that are back 60 s after a step in gain | 100% | 96 to 97% |
 
 The second took 22% more processor time, in one run.
+
+### At 1423be9f
+
+| | 24ade7bd | 1423be9f |
+| --- | --- | --- |
+| `unkind thin-coasts --seed 887000 --worlds 32` | | |
+| spoofs alerted in 5 s and in 30 s, of 2,116 | 71.1%, 86.7% | 70.7%, 86.7% |
+| false incidents in 3,726 flight-hours; confirmed ones | 2; 0 | 3; [1](bugs/honest-drifts-alerted.md) |
+| `detection.py everyday jamming-drag --seeds 886000 886003` | | |
+| honest messages that were `clean` | 89.05%, 87.33% | 89.01%, 87.27% |
+| median resolution, km | 0.45, 0.46 | 0.48, 0.49 |
+| heard messages with no verdict; errors of order | 6,680; 14 | 5,460; 12 |
+| `real_timing.py --seeds 888000 888015` | | |
+| jumps, drags and entries alerted in 5 s, of 61 that were well heard | 95%, 68%, 71% | 95%, 74%, 81% |
+| false incidents | 0 | 0 |
+
+They took 9%, 8% and 3% more processor time, in one run each.

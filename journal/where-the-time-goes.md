@@ -404,3 +404,35 @@ Not run: 5 million receptions a second, a cut of 40 minutes at full size, two ma
 ## The fifth table
 
 **The question.** The fourth run left alert streams stalled, a survivor starved, and replicas slow. Each has a cure that was tried on one machine only. Do they hold in the whole, and are verdicts on time while the faster copy fills links that are capped at 3 Gbit/s?
+
+    skywatch bench world --near --set seed=70005 --set quiet_s=60 --fault cut-off --fault-after 60 --set duration_s=1020
+
+Three runs on seeds 70005 to 70007, on the same 24 machines, which took about 260 core-hours. **Their hosts were quiet:** on average they stole 2 to 8% in the first run, and 1 to 3% in the others. So they do not test the cure for a starved survivor, and the fall in cores is not shown to be ours.
+A cap is on each site's traffic to each other site, and busy machines get equal shares of it. "Wide" is [a window of 8 MiB for copies](copying-after-a-cut.md).
+
+| | wanted | 521ae65c: wide, capped | 970463c5: wide, no cap | eccf65f7: 4 MiB, capped |
+| --- | --- | --- | --- | --- |
+| attacks alerted in 5 s: the cut's first 5 s; the whole cut | 93% | 91; 93 | 99; 96 | 97; 95 |
+| periods of 10 s with a p99 over 5 s, of 96 | 0 | 27, all after the repair | 0 | 2, the repair's first |
+| the longest wait, s | | 56 | 5.9 | 9.3 |
+| share of the time that streams said `delayed` | | 51% | 3% | 12% |
+| replicas, s | 60 | not in 400 | 61 | 130 |
+| the archive, and `status`, s | 120 | not in 400 | 101 | 175 |
+| backlogs: half; the last, s | 72; 120 | 75; 160 | 41; 71 | 50; 95 |
+| streams current: 90%; the last, s | all in 600 | not in 300 | 116; not in 300 | 167; not in 300 |
+| busiest link, Gbit/s | 3 | 2.5 | 3.6 | 2.7 |
+| most memory, GiB | 70 | 95 | 91 | 93 |
+| cores with no fault | 28 | 34.6 | 30.4 | 29.7 |
+| missing, doubled or misordered, of about 60 million; false incidents | none | [4 doubled](untraced.md) | none | none |
+
+**The wide window is twice as quick with no cap, and collapses with one,** so it was taken out. We lifted the first run's caps 203 s after the repair, and its copies still did not end. That run also had a storing host that was slow at times, which the third did not, so the window is the likely cause and not a proven one.
+
+In the last run the typical verdict took 0.84, 1.14 and 1.00 s before, in and after the cut, and the slowest 1% took 2.6, 3.5 and 5.5 s. In the repair, computing machines were 44% idle and storing ones 68%.
+
+### What still stands in the way
+
+- **The copy has no rate of its own.** One fixed window is too small for a free link, or too large for a full one. The archive and `status` wait for it.
+- **The repair's first 20 s.** Eleven ingest nodes had no write taken in time, and 57% of the attacks that began 5 to 20 s after it were alerted in 5 s.
+- **Streams on returned gateways.** The last were not current in 300 s, and no run has watched for 600.
+- **A second look** at one aircraft took 183 and 192 s in the second run.
+- **Memory** is mostly [the scorers' record of judged messages](a-starved-survivor.md).

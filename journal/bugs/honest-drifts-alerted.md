@@ -13,3 +13,6 @@ In seed 900077, the clocks were true, and three neighbours had echoes of 670 to 
 **Fix so far.** A small error must be [likelier than echoes and slips](../odds-against-echoes.md), by thirty to one, and [known echoes count for little](../known-echoes.md).
 
 Tests: tests/core/engine/test_echoes.py, which has seed 140205. Seeds 900077, 900128 and 160017 are one expected failure, in test_open_bugs.py.
+
+**One was confirmed.** Seed 887027 of `thin-coasts` has a false incident at 329 s that is later confirmed. It came with bb9e75fb. Taking out that commit's rule on roughly known sites, or its wider doubt for young clocks, leaves it, so we suspect [the rule on gaps](../gaps-between-sites.md), by way of which messages teach the clocks. It is not traced.
+We kept the commit, since the false `clean` verdicts that it ends are worse: fresh thin coasts have had 5 false incidents in 11,776 hours with it, which is under half of the ceiling.
